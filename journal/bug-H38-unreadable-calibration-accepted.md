@@ -7,3 +7,5 @@
 **Fix.** It checks both files, except within that directory.
 
 **Test.** `calibration_must_be_readable_too` failed before the fix. The exception has no test, because it needs the service's real directory.
+
+An independent model found that `model.state_format=coded` skipped the check. It no longer does (`state_format_that_needs_an_unreadable_calibration_is_refused`).

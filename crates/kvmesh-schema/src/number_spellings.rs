@@ -9,7 +9,7 @@ use llguidance::Matcher;
 use llguidance::toktrie::{SimpleVob, TokTrie};
 
 use crate::escapes::accepts_text;
-use crate::numbers::is_number_byte;
+use crate::numbers::{is_inexact, is_number_byte};
 
 /// Those of a double.
 const EXPONENTS: RangeInclusive<i32> = -324..=308;
@@ -144,9 +144,10 @@ impl OpenNumber {
 
     fn consume_value(&mut self, trie: &TokTrie, exponent: i32) -> Option<Matcher> {
         let mantissa = str::from_utf8(&self.mantissa).ok()?;
-        let value: f64 = format!("{mantissa}e{exponent}").parse().ok()?;
+        let number = format!("{mantissa}e{exponent}");
+        let value: f64 = number.parse().ok()?;
         // Unlike JSON, Rust accepts `1.e3`.
-        if mantissa.ends_with('.') || !value.is_finite() {
+        if mantissa.ends_with('.') || is_inexact(&number) {
             return None;
         }
         let mut text = [&self.prefix, value.to_string().as_bytes()].concat();

@@ -61,7 +61,7 @@ pub fn is_integer_literal(number: &str) -> bool {
     !number.contains(['.', 'e', 'E'])
 }
 
-fn is_inexact(number: &str) -> bool {
+pub fn is_inexact(number: &str) -> bool {
     let Ok(float) = number.parse::<f64>() else {
         return false;
     };

@@ -395,3 +395,14 @@ fn condition_does_not_open_a_nested_object() {
     assert!(can_generate(&prepared, r#"{"c": {"a": 1}}"#, 1));
     assert!(!can_generate(&prepared, r#"{"c": {"z": 1}}"#, 1));
 }
+
+#[test]
+fn exponent_is_refused_if_a_double_would_round_the_value() {
+    check_agreement(
+        json!({"type": "integer", "maximum": 9e18}),
+        "120e-1",
+        "121e-1",
+    );
+    let schema = json!({"type": "array", "items": {"type": "integer"}, "maxItems": 1});
+    assert!(!can_generate(&schema, "[12345678901234567891e-1]", 1));
+}

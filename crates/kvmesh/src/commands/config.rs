@@ -129,7 +129,7 @@ pub fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<S
             )
         })?;
         check_change(&change)?;
-        changes_model |= change.model.path.is_some();
+        changes_model |= change.model.path.is_some() || change.model.state_format.is_some();
         let mut item = document.as_item_mut();
         for name in key.split('.') {
             if item.is_none() {
@@ -185,6 +185,25 @@ mod tests {
     fn apply_to_text(assignments: &[&str]) -> anyhow::Result<String> {
         let assignments: Vec<_> = assignments.iter().map(|text| text.to_string()).collect();
         apply_assignments(TEXT, &assignments)
+    }
+
+    #[test]
+    fn state_format_that_needs_an_unreadable_calibration_is_refused() {
+        use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
+
+        let directory = tempfile::tempdir_in("/tmp").unwrap();
+        if directory.path().metadata().unwrap().uid() == 0 {
+            chown(&directory, Some(65534), Some(65534)).unwrap();
+        }
+        let path = directory.path().display();
+        let file = File::create(format!("{path}/model.gguf.calibration")).unwrap();
+        file.set_permissions(PermissionsExt::from_mode(0o200))
+            .unwrap();
+        let text = format!("data_directory = '{path}'\nmodel.path = '{path}/model.gguf'");
+        for (format, is_accepted) in [("f16", true), ("coded", false)] {
+            let result = apply_assignments(&text, &[format!("model.state_format={format}")]);
+            assert_eq!(result.is_ok(), is_accepted, "{result:?}");
+        }
     }
 
     #[test]
