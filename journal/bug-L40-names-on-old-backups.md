@@ -38,7 +38,8 @@ Before the naming, all that the box can reach equals a history without the withd
 The name must be in effect in 1, and not in 2. A larger quorum only trades the number of restored cards against the number of boxes that may be off.
 
 **A box's first eight namings** still need only three boxes, so that residents can name texts in a partition. Such a record is concurrent with all of other cards in 254 of 255 cases.
-Another card's withdrawal of that text ends it only while that withdrawal is in effect, for about eight namings after a restart. The fixed quorum would close this, and end all naming in a minority.
+Another card's withdrawal of that text ends it only while that withdrawal is in effect, for about eight namings after a restart. Conversely, a withdrawal ends a later naming if its card returns before the partition heals, which takes two changes of card
+(`known_issue_first_naming_in_a_minority_outlasts_the_return_of_an_earlier_disk`). The fixed quorum would close both. It was not applied, because 0.6.0 documents naming with any two other boxes, and that would end for every resident.
 
 **A pending name has no record,** because its box listed no other or had a new key. A building of one box must confirm it, and a blank card of its first box looks the same.
 

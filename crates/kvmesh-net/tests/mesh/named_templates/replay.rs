@@ -162,3 +162,20 @@ fn known_issue_repeated_naming_on_a_backup_outlasts_a_restart_and_an_unseen_with
         &["soup"],
     );
 }
+
+#[test]
+#[should_panic = "left: []"]
+fn known_issue_first_naming_in_a_minority_outlasts_the_return_of_an_earlier_disk() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(6), 6).await;
+        sleep_seconds(30).await;
+        let unused_files = cluster.network.get_disk(0).copy_files("");
+        (cluster.network).apply_fault(&LinkFault::Partition(vec![1, 2]));
+        let files = run_commands(&mut cluster, &[Name("soup"), Withdraw("soup")]).await;
+        restore_isolated_box(&mut cluster, &unused_files).await;
+        (cluster.network).apply_fault(&LinkFault::Partition(vec![0, 1, 2]));
+        run_commands(&mut cluster, &[Name("soup")]).await;
+        restore_isolated_box(&mut cluster, &files).await;
+        assert_texts_after_heal(&cluster, &["soup"]).await;
+    });
+}
