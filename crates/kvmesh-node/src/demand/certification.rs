@@ -12,7 +12,6 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
 use kvmesh_core::template::{TemplateId, TemplateText, TemplateVersion};
 use kvmesh_net::mesh::Mesh;
-use kvmesh_net::transport::Priority;
 use kvmesh_platform::ReadPriority;
 use kvmesh_platform::lookup_scope::run_in_lookup;
 use kvmesh_platform::timing::advance_deadline;
@@ -51,12 +50,14 @@ const REPAIR_DELAY: Duration = Duration::from_secs(5);
 const MAX_REPAIR_DELAY: Duration = Duration::from_secs(20);
 /// Between the passes that repeat a failed repair. It grows to a quarter of the time since their cause.
 const MIN_REPAIR_RETRY_INTERVAL: Duration = Duration::from_secs(15);
-/// The boxes that request signatures in one pass, if all of them lack those of a published text.
+/// The boxes that request signatures in one pass, if the verifiers of a published text lacked them too.
 const MAX_REQUESTER_COUNT: f64 = 48.0;
 /// Concurrent certifications of new publications. Some wait for verifiers while one computes.
 const PUBLICATION_WINDOW_SIZE: usize = 4;
 /// A lookup that has spent its contacts without finding a signer is repeated this long after its start.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(30);
+/// How long a request that hundreds of boxes may make waits for congested relays.
+const MAX_RELAY_WAIT: Duration = Duration::from_secs(60);
 /// For a marked template that no prompt is using. Its advertisement then expires within six hours.
 const UNKNOWN_IDLE_TIME: Duration = Duration::from_secs(66 * 3600);
 
@@ -109,6 +110,10 @@ pub struct Certifier {
     withheld_keys: Mutex<BTreeSet<BlockKey>>,
     #[new(default)]
     block_withheld: Notify,
+    /// Of the published texts whose verifiers responded without the signatures, since the last change
+    /// of the signers.
+    #[new(default)]
+    unsigned_anchors: Mutex<BTreeSet<KeyHash>>,
     /// Ends the [`RETRY_DELAY`] of all failed certifications.
     #[new(default)]
     retry_due: Notify,
@@ -226,10 +231,8 @@ impl Certifier {
         let timeout = Duration::from_secs_f64(compute_s) + VERIFICATION_MARGIN;
         // Hundreds of boxes may be here at once, and an advertisement will bring the signatures.
         let advertisement = self.advertisements.get_index().get(&version);
-        let has_missed_advertisement =
-            self.is_signed_at_neighbor(version.anchor) && self.has_withheld_block(&template.chain);
         let awaits_advertisement = match template.is_published() {
-            true => !self.trust.is_origin(template) && !has_missed_advertisement,
+            true => !self.trust.is_origin(template),
             false => advertisement.is_some_and(|(_, template)| template.attestations.is_empty()),
         };
         search.is_urgent = self.trust.is_origin(template) && !awaits_advertisement;
@@ -283,6 +286,8 @@ impl Certifier {
             // Their recovery then causes a retry.
             let neighbors = &self.env.peers.as_ref()?.neighbors;
             verifiers.iter().for_each(|id| neighbors.report_timeout(id));
+        } else if template.is_published() && !self.trust.is_attested(version) {
+            self.unsigned_anchors.lock().insert(version.anchor);
         }
         Some(())
     }
@@ -329,20 +334,17 @@ impl Certifier {
         attestation: Attestation,
     ) -> Option<Reply> {
         self.wait_for_contact(search, signer, version).await?;
-        // One late response, as from a peer that is starting, stops distant traffic for a minute.
-        let neighbors = &self.env.peers.as_ref()?.neighbors;
-        let priority = match search.is_urgent || neighbors.is_reachable(&signer) {
-            true => Priority::Background,
-            false => Priority::DistantBackground,
-        };
-        let idle_time = search.idle_time;
-        let request = (self.rendezvous).request_attestations(
-            signer,
-            version,
-            attestation,
-            idle_time,
-            priority,
-        );
+        let peers = self.env.peers.as_ref()?;
+        if !search.is_urgent && !peers.neighbors.is_reachable(&signer) {
+            let wait_for_relays = async {
+                while peers.mesh.transport().are_relays_congested() {
+                    sleep(INITIAL_POLL_INTERVAL).await;
+                }
+            };
+            let _ = timeout(MAX_RELAY_WAIT, wait_for_relays).await;
+        }
+        let request =
+            (self.rendezvous).request_attestations(signer, version, attestation, search.idle_time);
         run_in_lookup(search.lookup.id, request).await
     }
 
@@ -371,6 +373,7 @@ impl Certifier {
     /// Call this when the members or the published templates have changed.
     pub fn handle_signer_change(&self) {
         std::mem::take(&mut *self.signers_changed.lock()).cancel();
+        self.unsigned_anchors.lock().clear();
         self.trust.notify_signer_change();
     }
 
@@ -536,9 +539,13 @@ impl Certifier {
         texts.retain(|text| !self.is_contradicted(text.get_anchor()));
         let probability = (MAX_REQUESTER_COUNT / self.env.count_members() as f64).min(1.0);
         texts.shuffle(&mut *self.env.lock_rng());
-        if let Some(anchor) = texts.first().map(|text| text.get_anchor())
-            && (self.is_signed_at_neighbor(anchor) || self.env.lock_rng().random_bool(probability))
-        {
+        let is_due = |anchor: &KeyHash| {
+            let was_unsigned = self.unsigned_anchors.lock().contains(anchor);
+            !was_unsigned
+                || self.is_signed_at_neighbor(*anchor)
+                || self.env.lock_rng().random_bool(probability)
+        };
+        if let Some(anchor) = texts.iter().map(|text| text.get_anchor()).find(is_due) {
             self.certify_anchor(anchor);
         }
         !texts.is_empty()

@@ -71,11 +71,14 @@ impl RendezvousClient {
         version: TemplateVersion,
         own: Attestation,
         idle_time: Duration,
-        priority: Priority,
     ) -> Option<Reply> {
-        let kind = RequestKind::Attest(Box::new(own));
-        self.call_with_priority(verifier, version, idle_time.as_secs(), kind, priority)
-            .await
+        self.call_rendezvous(
+            verifier,
+            version,
+            idle_time.as_secs(),
+            RequestKind::Attest(Box::new(own)),
+        )
+        .await
     }
 
     pub async fn report_withdrawal(&self, version: TemplateVersion) {
@@ -255,20 +258,6 @@ impl RendezvousClient {
         lookup_id: LookupId,
         kind: RequestKind,
     ) -> Option<Reply> {
-        let priority = Priority::DistantBackground;
-        self.call_with_priority(rendezvous, version, lookup_id, kind, priority)
-            .await
-    }
-
-    /// A lookup ignores `priority`, because a prompt waits for it.
-    async fn call_with_priority(
-        &self,
-        rendezvous: NodeId,
-        version: TemplateVersion,
-        lookup_id: LookupId,
-        kind: RequestKind,
-        priority: Priority,
-    ) -> Option<Reply> {
         let peers = self.env.peers.as_ref()?;
         // A request names the text by its hash, which confirms a guess.
         if self.templates.library().is_withdrawn(&version.id)
@@ -277,6 +266,11 @@ impl RendezvousClient {
             return None;
         }
         let is_lookup = matches!(kind, RequestKind::Lookup { .. });
+        // One late response, as from a peer that is starting, stops distant traffic for a minute.
+        let priority = match kind {
+            RequestKind::Attest(_) => Priority::Background,
+            _ => Priority::DistantBackground,
+        };
         let request = Request {
             version,
             lookup_id,
