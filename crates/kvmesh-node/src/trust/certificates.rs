@@ -67,6 +67,14 @@ impl Trust {
         self.audit_certificates(template, &digests);
         digests.retain(|(key, _)| template.chain.iter().any(|id| id.key == *key));
         let mut certificate = Certificate::new(digests);
+        // The library keeps one certificate per text, and a job can outlast an edit of its base.
+        let is_superseded = || {
+            (self.templates.join_text(&template.text)).is_none_or(|(_, base)| base != template.base)
+        };
+        let stored = (self.templates.library()).get_latest_certificate(template.version.id);
+        if stored.is_some_and(|(version, _)| version != template.version) && is_superseded() {
+            return;
+        }
         certificate.sign(&self.env.key_pair);
         let (version, now_s) = (template.version, self.env.get_uptime_s());
         (self.templates.library()).insert_text(version.id, &template.text, now_s);

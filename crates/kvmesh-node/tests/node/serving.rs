@@ -534,3 +534,28 @@ fn edit_that_keeps_leading_blocks_causes_no_delta_on_every_box() {
         assert!((1..40).contains(&senders.len()), "{}", senders.len());
     });
 }
+
+/// Every box is still computing the long text when the operator restores the short one.
+#[test]
+fn late_job_for_a_replaced_text_keeps_the_signatures_of_the_current_one() {
+    run_simulation(async {
+        let mesh = TestMesh::start(5, Settings::default()).await;
+        let text = create_text("short", 300);
+        mesh.publish_template("house", &text).await;
+        sleep_seconds(100).await;
+        mesh.publish_template("house", &create_text("long", 1200))
+            .await;
+        sleep_seconds(5).await;
+        mesh.publish_template("house", &text).await;
+        sleep_seconds(15).await;
+        mesh.network.take_events();
+        sleep_seconds(200).await;
+        let key_hashes = create_advertisement(&text, false).key_hashes;
+        let mut events = mesh.network.take_events();
+        events.retain(|traced| {
+            matches!(traced.event, Event::BlockWithheld { key } if key_hashes.contains(&key.to_key_hash()))
+        });
+        assert_eq!(events.len(), 0);
+        assert!((1..5).all(|holder| is_advertised(&mesh, holder, 0, &text)));
+    });
+}
