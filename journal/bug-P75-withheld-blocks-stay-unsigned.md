@@ -24,7 +24,7 @@ and a p99 of the first token of 24.5 s, against 23.1 s.
 ## Among 600 boxes
 
 In the large case `one-relay-serves-many-slow-boxes`, 417 boxes still lacked a published text's signatures three minutes after the last heal. Only seven had its advertisement, and 48 requests per pass were too few.
-A box whose neighbor advertises the text's last block now asks in any case, and without waiting for the advertisement. That case failed without this, and CI does not run it.
+A box whose neighbor advertises the text's last block now asks in any case; [P82](bug-P82-late-signatures.md#among-600-boxes) extends that. That case failed without this, and CI does not run it.
 
-**Cost.** A stale summary causes such requests too, for up to 20 minutes after a signer's revocation. Their number was not measured.
+**Cost.** A stale summary causes such requests too, for up to 20 minutes after a signer's revocation.
 `faults-building` had 221 control packets/s with this and other changes.

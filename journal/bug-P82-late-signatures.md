@@ -8,11 +8,20 @@
   On an idle channel, such responses come from a peer that is starting, or follow a request that waited for a handshake.
 - **The poll interval** was a quarter of the time since the first request. After a pause of two hours, the holder slept for 30 minutes (two seeds). A late first reply also used up the verifier's time, and the holder gave up on it.
 
-**Fix.** A request to a neighbor has the priority of nearby background traffic, as has any request of a box that no advertisement will help. That priority still yields to measured delay.
-The hundreds of other holders of a published text keep the distant priority. The poll interval and its limit count only the holder's own sleeps.
+**Fix.** A request has the priority of nearby background traffic, which still yields to measured delay. The hundreds of boxes that expect an advertisement first wait, for a distant verifier,
+until the relays count as free: 35 s after a late response, and at most 60 s. The poll interval and its limit count only the holder's own sleeps.
 
 **Rejected.** Ignoring late responses around a handshake. Most requests after a power cut have one, and [the slow relays](slow-mesh.md) depend on that signal.
 
 **Cost.** In congestion, those requests compete with nearby downloads of records, and a holder polls a slow verifier more often before it asks the next.
 
 **Tests.** The saved cases `signature-request-follows-a-late-response`, `first-reply-of-a-verifier-is-late` and `holder-is-paused-while-it-polls-a-verifier`. All failed without the fix.
+
+## Among 600 boxes
+
+Six saved large cases failed this check, and four still did after a first fix, which had left the holders of a published text at the distant priority. There were two more causes, besides [P90](bug-P90-late-job-replaces-a-certificate.md):
+
+- A holder that had missed the advertisement asked in only 8 % of its passes, unless a neighbor had the signatures. It now asks in each, until verifiers have responded without them. Only then does the sampling begin.
+- After a change of the origin, stale summaries made all holders skip the wait for the advertisement, and one verifier got 500 requests. That shortcut is removed.
+
+**Cost.** Every holder of a text that nobody can sign asks once after each change of the members or templates. CI does not run the large cases.
