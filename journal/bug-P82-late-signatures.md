@@ -21,7 +21,8 @@ until the relays count as free: 35 s after a late response, and at most 60 s. Th
 
 Six saved large cases failed this check, and four still did after a first fix, which had left the holders of a published text at the distant priority. There were two more causes, besides [P90](bug-P90-late-job-replaces-a-certificate.md):
 
-- A holder that had missed the advertisement asked in only 8 % of its passes, unless a neighbor had the signatures. It now asks in each, until verifiers have responded without them. Only then does the sampling begin.
+- A holder that had missed the advertisement asked in only 8 % of its passes, unless a neighbor had the signatures. In the others it now asks one verifier once,
+  until such a probe has failed. Letting all holders poll was rejected, because hundreds would do so for each text of a large new library.
 - After a change of the origin, stale summaries made all holders skip the wait for the advertisement, and one verifier got 500 requests. That shortcut is removed.
 
-**Cost.** Every holder of a text that nobody can sign asks once after each change of the members or templates. CI does not run the large cases.
+**Cost.** A box whose published blocks stay withheld sends up to one probe per pass, and a few that fail after each change of the members or templates. CI does not run the large cases.

@@ -50,7 +50,8 @@ const REPAIR_DELAY: Duration = Duration::from_secs(5);
 const MAX_REPAIR_DELAY: Duration = Duration::from_secs(20);
 /// Between the passes that repeat a failed repair. It grows to a quarter of the time since their cause.
 const MIN_REPAIR_RETRY_INTERVAL: Duration = Duration::from_secs(15);
-/// The boxes that request signatures in one pass, if the verifiers of a published text lacked them too.
+/// The boxes that poll the signers in one pass, if all of them lack the signatures of a published text.
+/// The others only probe: they ask one verifier once for the signatures that it already has.
 const MAX_REQUESTER_COUNT: f64 = 48.0;
 /// Concurrent certifications of new publications. Some wait for verifiers while one computes.
 const PUBLICATION_WINDOW_SIZE: usize = 4;
@@ -110,10 +111,12 @@ pub struct Certifier {
     withheld_keys: Mutex<BTreeSet<BlockKey>>,
     #[new(default)]
     block_withheld: Notify,
-    /// Of the published texts whose verifiers responded without the signatures, since the last change
-    /// of the signers.
+    /// Of the published texts whose next certification is a probe.
     #[new(default)]
-    unsigned_anchors: Mutex<BTreeSet<KeyHash>>,
+    probed_anchors: Mutex<BTreeSet<KeyHash>>,
+    /// Whether a probed verifier lacked the signatures, since the last change of the signers.
+    #[new(default)]
+    has_probe_failed: Mutex<bool>,
     /// Ends the [`RETRY_DELAY`] of all failed certifications.
     #[new(default)]
     retry_due: Notify,
@@ -223,6 +226,8 @@ impl Certifier {
         search: &mut SignerSearch,
     ) -> Option<()> {
         let version = template.version;
+        let is_probe =
+            self.probed_anchors.lock().remove(&version.anchor) && !self.trust.is_origin(template);
         let own = self
             .trust
             .get_signed_certificate(version)?
@@ -252,6 +257,7 @@ impl Certifier {
             {
                 break;
             }
+            let timeout = if is_probe { Duration::ZERO } else { timeout };
             // A verifier that is off costs no computation, and so does not count.
             let Some(has_signed) = self
                 .poll_signer(search, verifier, version, own, timeout)
@@ -260,6 +266,10 @@ impl Certifier {
                 continue;
             };
             response_count += 1;
+            if is_probe {
+                *self.has_probe_failed.lock() |= !self.trust.is_attested(version);
+                break;
+            }
             if let Some(origins) = self.list_origins(version).filter(|_| has_signed) {
                 self.announced_versions.lock().insert(version, origins);
                 needs_announcement = false;
@@ -286,8 +296,6 @@ impl Certifier {
             // Their recovery then causes a retry.
             let neighbors = &self.env.peers.as_ref()?.neighbors;
             verifiers.iter().for_each(|id| neighbors.report_timeout(id));
-        } else if template.is_published() && !self.trust.is_attested(version) {
-            self.unsigned_anchors.lock().insert(version.anchor);
         }
         Some(())
     }
@@ -373,7 +381,7 @@ impl Certifier {
     /// Call this when the members or the published templates have changed.
     pub fn handle_signer_change(&self) {
         std::mem::take(&mut *self.signers_changed.lock()).cancel();
-        self.unsigned_anchors.lock().clear();
+        *self.has_probe_failed.lock() = false;
         self.trust.notify_signer_change();
     }
 
@@ -539,14 +547,19 @@ impl Certifier {
         texts.retain(|text| !self.is_contradicted(text.get_anchor()));
         let probability = (MAX_REQUESTER_COUNT / self.env.count_members() as f64).min(1.0);
         texts.shuffle(&mut *self.env.lock_rng());
-        let is_due = |anchor: &KeyHash| {
-            let was_unsigned = self.unsigned_anchors.lock().contains(anchor);
-            !was_unsigned
-                || self.is_signed_at_neighbor(*anchor)
-                || self.env.lock_rng().random_bool(probability)
-        };
-        if let Some(anchor) = texts.iter().map(|text| text.get_anchor()).find(is_due) {
-            self.certify_anchor(anchor);
+        let mut running = self.certifications.list_keys();
+        running.retain(|version| self.advertisements.is_published_version(*version));
+        let mut anchors = texts.iter().map(|text| text.get_anchor());
+        if let Some(anchor) =
+            anchors.find(|anchor| running.iter().all(|other| other.anchor != *anchor))
+        {
+            let is_sampled = self.env.lock_rng().random_bool(probability);
+            if is_sampled || !*self.has_probe_failed.lock() || self.is_signed_at_neighbor(anchor) {
+                self.probed_anchors
+                    .lock()
+                    .extend((!is_sampled).then_some(anchor));
+                self.certify_anchor(anchor);
+            }
         }
         !texts.is_empty()
     }
