@@ -17,6 +17,11 @@ until the relays count as free: 35 s after a late response, and at most 60 s. Th
 
 **Tests.** The saved cases `signature-request-follows-a-late-response`, `first-reply-of-a-verifier-is-late` and `holder-is-paused-while-it-polls-a-verifier`. All failed without the fix.
 
+## Only the first origin was asked
+
+In seed 100438, a text's last publisher had another tokenizer, so it could never sign. Holders asked only that box, although an earlier publisher was trusted too and had the signatures.
+They now skip origins with another fingerprint, and ask the next one after each verifier. Test: the saved case `last-publisher-has-another-tokenizer`, which failed without the fix.
+
 ## Among 600 boxes
 
 Six saved large cases failed this check, and four still did after a first fix, which had left the holders of a published text at the distant priority. There were two more causes, besides [P90](bug-P90-late-job-replaces-a-certificate.md):

@@ -250,7 +250,7 @@ impl Certifier {
         let mut needs_announcement = self.needs_announcement(version);
         let mut verifiers = self.trust.list_usable_verifiers(version.anchor);
         verifiers.retain(|id| *id != self.env.local_id());
-        let (mut has_asked_origin, mut response_count) = (false, 0);
+        let mut response_count = 0;
         for &verifier in &verifiers {
             if (self.trust.is_attested(version) && !needs_announcement)
                 || response_count == ASKED_VERIFIER_COUNT
@@ -275,11 +275,7 @@ impl Certifier {
                 needs_announcement = false;
             }
             // The origin computes a large library over days, and a used template out of turn.
-            if let Some(origin) = self
-                .trust
-                .find_missing_origin(version)
-                .filter(|_| !std::mem::replace(&mut has_asked_origin, true))
-            {
+            if let Some(origin) = self.trust.find_missing_origin(version, response_count - 1) {
                 self.poll_signer(search, origin, version, own, timeout)
                     .await;
                 if let Some(attestation) = self

@@ -121,9 +121,9 @@ impl Trust {
         signers
     }
 
-    /// The box that published the template last, if no trusted box has signed this box's certificate.
-    /// Revoked and blocked boxes do not count.
-    pub fn find_missing_origin(&self, version: TemplateVersion) -> Option<NodeId> {
+    /// The trusted box at `index` of those that can compute the template, if none has signed this
+    /// box's certificate. The last publisher is first. Revoked and blocked boxes do not count.
+    pub fn find_missing_origin(&self, version: TemplateVersion, index: usize) -> Option<NodeId> {
         let certificate = self.templates.library().get_certificate(version)?;
         let (_, mut origins) = self.find_trusted_origins(&certificate)?;
         let mesh = self.env.mesh.as_ref()?;
@@ -131,7 +131,11 @@ impl Trust {
         let is_missing = origins
             .iter()
             .all(|id| certificate.get_attestation(id).is_none());
-        origins.first().copied().filter(|_| is_missing)
+        let fingerprint = self.env.key_space.fingerprint;
+        origins.retain(|id| {
+            (mesh.get_member(id)).is_some_and(|member| member.fingerprint == fingerprint)
+        });
+        origins.get(index).copied().filter(|_| is_missing)
     }
 
     /// Gives the published `version` the certificate that its text had as a marked template, so that
