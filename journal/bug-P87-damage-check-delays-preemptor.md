@@ -10,6 +10,3 @@ An upload or a write could do the same.
 **Cost.** Queued operations also wait for the snapshot of the suspended prompt.
 
 **Test.** `damage-check-of-a-suspended-prompt-delays-its-preemptor.case.jsonl` failed before.
-
-**A similar failure that remains.** Seed 91277 has 0.52 s on such a card, without a fetch. A log of its disk operations shows that each of the prompt's two runs waited 0.19 s for an operation in flight,
-and that its suspension discarded 0.15 s of a read. A local cache alone would discard that read too, but the check allows only one read per block. The check was left as it is.

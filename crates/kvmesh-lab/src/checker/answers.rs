@@ -23,6 +23,8 @@ pub struct PromptDelay {
     pub period: Range<f64>,
     pub has_abandoned_fetch: bool,
     pub local_tokens: usize,
+    /// How often it was suspended before it began to compute.
+    pub early_suspension_count: usize,
     pub delay_s: f64,
     /// The part of `delay_s` that was spent on state whose signer was then revoked or caught.
     pub discarded_time_s: f64,
@@ -360,12 +362,22 @@ fn measure_prompt_delay(
         node: prompt.node,
         has_abandoned_fetch: has_abandoned_fetch(trace, &period),
         local_tokens: sources.local_tokens,
+        early_suspension_count: count_early_suspensions(trace, prompt),
         delay_s: own_time_s - compute_local_ttft_s(run, sources),
         lost_signer_nodes: list_newly_lost_signers(run, prompt),
         sent_s: prompt.sent_s,
         discarded_time_s: find_discarded_time_s(trace, prompt),
         period,
     })
+}
+
+fn count_early_suspensions(trace: &[Timed<Event>], prompt: &PromptEvidence) -> usize {
+    let own_ids = find_lookup_ids(trace, prompt);
+    let is_start = |event: &Event| matches!(event, Event::ComputeStarted { lookup_id } if own_ids.contains(lookup_id));
+    (trace.iter())
+        .take_while(|event| event.time_s <= get_wait_end_s(prompt) && !is_start(&event.value))
+        .filter(|event| matches!(event.value, Event::PromptSuspended { lookup_id } if own_ids.contains(&lookup_id)))
+        .count()
 }
 
 fn has_abandoned_fetch(trace: &[Timed<Event>], period: &Range<f64>) -> bool {

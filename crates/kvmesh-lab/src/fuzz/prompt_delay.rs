@@ -9,7 +9,7 @@ use crate::checker::{MAX_FETCH_DELAY_S, PromptDelay};
 use crate::evidence::Evidence;
 
 /// A prompt without a fetch would also wait for slow flash: to read each cached block, and to remove each
-/// damaged one.
+/// damaged one. A suspension during those reads discards the current one.
 ///
 /// A prompt must restart if a signer of its state is revoked or caught. Only the discarded runs are
 /// excused.
@@ -47,7 +47,11 @@ pub fn check_prompt_delays(
             .filter(|event| delay.period.contains(&event.time_s))
             .filter(|event| matches!(event.value, Event::BlockRemoved { .. }))
             .count();
-        let operation_count = delay.local_tokens.div_ceil(BLOCK_TOKENS) + removal_count;
+        let read_count = match delay.local_tokens {
+            0 => 0,
+            token_count => token_count.div_ceil(BLOCK_TOKENS) + delay.early_suspension_count,
+        };
+        let operation_count = read_count + removal_count;
         let check_name = if delay.has_abandoned_fetch {
             "fetch_delay"
         } else {
@@ -147,9 +151,12 @@ fn slow_flash_excuses_only_the_reads_of_cached_blocks() {
         traces: vec![Vec::new()],
         ..Evidence::default()
     };
-    for (local_tokens, expected_failure_count) in [(1024, 0), (0, 1)] {
+    for (local_tokens, early_suspension_count, expected_failure_count) in
+        [(1024, 0, 0), (0, 0, 1), (512, 0, 1), (512, 1, 0), (0, 4, 1)]
+    {
         let delay = PromptDelay {
             local_tokens,
+            early_suspension_count,
             delay_s: 2.0,
             ..PromptDelay::default()
         };
