@@ -9,3 +9,6 @@
 **Failed attempt.** The first fix dropped `multipleOf` beside decimal constants, and widened bounds. An independent model showed that it missed `$ref` and `allOf`, and that one enum removed the step from every use of a shared definition.
 
 **Tests.** `multiple_has_a_spelling_as_a_constant_and_as_a_bound` failed before the first fix, and `every_multiple_has_its_shortest_spelling` before the second.
+
+A second independent model found that the compiler refuses some derived steps, such as 0.23, because it scales them in floating point. They are omitted (`step_compiles_even_if_ten_times_its_size_does_not`).
+Their multiples keep only the padded spelling, as do those of a step with more than nine digits, so a bound or constant can still hide one. The README lists that with W63.

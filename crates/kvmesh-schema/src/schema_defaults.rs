@@ -236,7 +236,12 @@ fn allow_short_multiples(fields: &mut Map<String, Value>) {
             .into_iter()
             .find(|factor| (units * factor).is_multiple_of(10_u64.pow(zero_count)));
         units *= factor.unwrap_or(10);
-        steps.push(json!({"multipleOf": units as f64 / 10_f64.powi(fraction.len() as i32)}));
+        let short_step = units as f64 / 10_f64.powi(fraction.len() as i32);
+        // The compiler finds a step's digits in this way, and fails where that rounds, as for 0.23.
+        let mut scaled_steps = std::iter::successors(Some(short_step), |step| Some(step * 10.0));
+        if scaled_steps.find(|step| step.fract() == 0.0) <= Some(u32::MAX.into()) {
+            steps.push(json!({"multipleOf": short_step}));
+        }
     }
     steps.dedup();
     if steps.len() > 1

@@ -406,3 +406,9 @@ fn exponent_is_refused_if_a_double_would_round_the_value() {
     let schema = json!({"type": "array", "items": {"type": "integer"}, "maxItems": 1});
     assert!(!can_generate(&schema, "[12345678901234567891e-1]", 1));
 }
+
+#[test]
+fn step_compiles_even_if_ten_times_its_size_does_not() {
+    check_agreement(json!({"multipleOf": 0.023}), "0.046", "0.047");
+    check_agreement(json!({"multipleOf": 0.00003}), "0.0003", "0.00031");
+}
