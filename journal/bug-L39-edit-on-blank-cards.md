@@ -11,10 +11,11 @@ In a mesh of up to 200 boxes, an edit without a list of seen revisions has a mar
 
 **Tests.** `restored_computer_confirms_no_edit_on_a_batch_of_new_cards` and `edit_of_a_separate_mesh_is_flagged_beside_a_long_history_of_an_earlier_release`.
 
-**Second fix.** A closed invitation no longer exempts a mesh without templates, because the operator usually closes the new cards' invitation first.
-`restored_computer_confirms_no_edit_on_new_cards_whose_invitation_it_has_closed` failed without that. Only the computer that installed a building now publishes its first template without `--accept-members`.
+**Second fix.** A closure that the computer itself has made no longer exempts a mesh without templates, because the operator usually closes the new cards' invitation first.
+`restored_computer_confirms_no_edit_on_new_cards_whose_invitation_it_has_closed` failed without that. Ignoring all closures also refused a building that 0.6.0 had installed, as a model found (`computer_that_installed_with_an_earlier_release_publishes_the_first_template`).
+So new cards still pass if a third computer, or 0.6.0, has closed their invitation: that equals such a building.
 
-**No fix is possible for that computer** ([L45](bug-L45-copied-key-skips-guard.md)). Take two histories in which it creates the key and an invitation, and blank cards enrol with it and reach only each other:
+**No fix is possible for the computer that created the key** ([L45](bug-L45-copied-key-skips-guard.md)). Take two histories in which it creates the key and an invitation, and blank cards enrol with it and reach only each other:
 
 1. Nothing else happens. This is the operator's guide of every release, so the first template must be confirmed.
 2. A copy of the key has also installed a building, which has a longer history of that template.

@@ -11,4 +11,4 @@ The exemption for fewer than three boxes has the same condition, which narrows L
 
 **Tests.** `computer_with_a_copied_key_confirms_no_edit_on_a_batch_of_new_cards` and `unused_computer_confirms_no_edit_on_new_cards_that_another_has_invited`. Both failed without the fix.
 
-**Cost.** A key of an earlier build, or one that moved to another file system, needs the option for a building's first template.
+**Cost.** A key of an earlier build, or one that moved to another file system, needs the option for a building's first template unless an invitation was closed earlier.

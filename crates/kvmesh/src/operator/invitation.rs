@@ -281,6 +281,7 @@ fn close_invitation(
         view.is_invitation_closed(&id) || !session.fetch_members()?.is_invitation_closed(&id),
         "nothing was changed: another command has closed the invitation {id:?}; check `kvmesh members`"
     );
+    session.record_closure(id);
     session.submit_change(
         &session.operator.sign_selective_closure(view, id, is_kept)?,
         None,

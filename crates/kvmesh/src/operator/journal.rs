@@ -27,6 +27,7 @@ const INVITATIONS_EXTENSION: &str = "invitations";
 const MEMBERS_EXTENSION: &str = "members";
 const REVOCATIONS_EXTENSION: &str = "revocations";
 const UNCHECKED_LABELS_EXTENSION: &str = "unchecked-labels";
+const CLOSURES_EXTENSION: &str = "closures";
 const CREATED_EXTENSION: &str = "created";
 /// Has the public key to which the other files belong.
 const OWNER_EXTENSION: &str = "owner";
@@ -161,6 +162,17 @@ impl Journal {
             &id.to_string(),
             Some(path.display().to_string()),
         )
+    }
+
+    /// Returns the invitations that this computer has closed without `--accept-members`.
+    pub fn load_own_closures(&self) -> anyhow::Result<BTreeSet<PublicKey>> {
+        Ok(self.load_file(CLOSURES_EXTENSION)?.unwrap_or_default())
+    }
+
+    pub fn save_own_closure(&self, invitation: PublicKey) -> anyhow::Result<()> {
+        self.update_file(CLOSURES_EXTENSION, |ids: &mut BTreeSet<PublicKey>| {
+            ids.insert(invitation);
+        })
     }
 
     /// Returns `None` if another computer may have the key, and it has not been used with a mesh here.

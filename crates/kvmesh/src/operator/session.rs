@@ -108,15 +108,31 @@ impl OperatorSession {
 
     /// Fails if new cards may have formed a mesh beside the building, whose templates would win.
     pub fn check_established_building(&self) -> anyhow::Result<()> {
+        let view = &self.members_view;
+        let has_earlier_closure = || -> anyhow::Result<bool> {
+            let own_closures = self.journal.load_own_closures()?;
+            Ok(view.get_members().iter().any(|member| {
+                view.is_invitation_closed(&member.invitation)
+                    && !own_closures.contains(&member.invitation)
+            }))
+        };
         ensure!(
             self.accepts_members
-                || self.journal.has_installed_mesh(&self.members_view)?
+                || self.journal.has_installed_mesh(view)?
                 || !fetch_view(&self.client, ViewScope::Templates)?
                     .get_template_names()
-                    .is_empty(),
+                    .is_empty()
+                || has_earlier_closure()?,
             "the box has no template, and another computer may have installed the building, so the box may list only new cards; {LOST_MEMBERS_ADVICE}"
         );
         Ok(())
+    }
+
+    /// Call before closing `invitation`. That closure does not show that the box is in the building.
+    pub fn record_closure(&self, invitation: PublicKey) {
+        if !self.accepts_members && !self.members_view.is_invitation_closed(&invitation) {
+            warn_if_unsaved(self.journal.save_own_closure(invitation));
+        }
     }
 
     /// Fails if closing `invitation` would expel a box that this computer has seen.

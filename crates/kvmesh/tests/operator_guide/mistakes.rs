@@ -197,6 +197,18 @@ fn restored_computer_confirms_no_edit_on_new_cards_whose_invitation_it_has_close
 }
 
 #[test]
+fn computer_that_installed_with_an_earlier_release_publishes_the_first_template() {
+    let mut building = Building::start_boxes(3);
+    let close = "kvmesh invite --close /media/invitation --yes";
+    building.follow_step("laptop", close, &["Boxes admitted: 3"]);
+    // Release 0.6.0 wrote none of these.
+    let script = "(cd .config/kvmesh && rm -f *.created *.single-copy *.closures)";
+    building.follow_step("laptop", script, &[]);
+    let publish = "echo Rules > house.txt; kvmesh template publish house.txt --yes";
+    building.follow_step("laptop", publish, &["in effect as of version 1"]);
+}
+
+#[test]
 fn computer_with_a_copied_key_confirms_no_edit_on_a_batch_of_new_cards() {
     let mut building = Building::start_boxes(3);
     building.follow_step("laptop", "mv .config/kvmesh old", &[]);
