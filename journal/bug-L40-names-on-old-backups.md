@@ -14,6 +14,7 @@ The six tests in `named_templates/disjoint_quorums.rs` failed without it.
 **Fix for a new operator's key.** A backup that enrolled before it had synchronized published names that it had since withdrawn, because no box of the new mesh had the withdrawals.
 An enrolment now adds up to 64 hashes of ended namings to the box's [former keys](bug-L31-names-after-key-replacement.md), and such a name stays private to its box.
 `backup_that_takes_a_new_key_before_a_sync_revives_no_withdrawn_name` failed without that.
+A model then found that this also kept a text private that had been named again, so the hashes of the author's names in effect accompany them (`former_keys_show_the_withdrawal_of_a_backups_name_until_it_is_named_again`).
 
 **Cost.** From five boxes on, those commands fail after 30 s while half of the five are off or across a partition, until they return or are revoked. A former key's record grows by up to 320 bytes.
 

@@ -8,4 +8,6 @@
 
 **Tests.** `withdrawal_of_a_name_of_a_former_mesh_outlasts_a_power_cut_and_a_backup` and the next one failed without the fix.
 
+**Follow-up.** A model found that many such records superseded each other without end, because all took a free slot at once. They now take turns (`many_withdrawals_of_a_single_box_end_once_the_mesh_has_grown` failed before).
+
 **Cost.** One empty record. A box whose eight slots all have names signs none, which takes a pending name of an old card. [L40](bug-L40-names-on-old-backups.md) has the other limits.

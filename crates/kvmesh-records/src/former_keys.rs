@@ -8,6 +8,7 @@ use kvmesh_core::identity::{KeyPair, NodeId, Signature};
 use kvmesh_platform::{Disk, HeaderOrder, StateFile};
 use serde::{Deserialize, Serialize};
 
+use crate::content::Content;
 use crate::name_version::hash_ended_namings;
 use crate::named_template::NAME_SEPARATOR;
 use crate::pending_name::PendingName;
@@ -40,6 +41,25 @@ fn hash_removal(name: &str, box_id: NodeId) -> u32 {
     derive_slot(&(name, box_id)) as u32
 }
 
+fn hash_name_in_effect(name: &str, author: NodeId) -> u32 {
+    derive_slot(&("in effect", name, author)) as u32
+}
+
+/// Returns the hashes of the ended namings of `author`. Those of its names in effect precede them,
+/// even in a truncated list, because it may have named a withdrawn text again.
+fn hash_namings(view: &MeshView, author: NodeId) -> Vec<u32> {
+    let records = || view.records.iter_named_records(author);
+    let ended_hashes = Vec::from_iter(records().flat_map(|record| hash_ended_namings(record)));
+    if ended_hashes.is_empty() {
+        return Vec::new();
+    }
+    let name_hashes = records().filter_map(|record| match &record.content {
+        Content::NamedTemplate(template) => Some(hash_name_in_effect(template.name(), author)),
+        _ => None,
+    });
+    name_hashes.chain(ended_hashes).collect()
+}
+
 impl FormerKeys {
     pub async fn load(disk: &dyn Disk) -> io::Result<Self> {
         Ok(FILE.try_load(disk).await?.unwrap_or_default())
@@ -63,14 +83,13 @@ impl FormerKeys {
                 keys.removed_name_hashes.insert(0, hash);
             }
         }
-        let records = &former_view.records;
-        let mut hashes: Vec<_> = (records.members().keys())
-            .flat_map(|id| records.iter_named_records(*id))
-            .flat_map(|record| hash_ended_namings(record))
+        let mut authors = Vec::from_iter(former_view.records.members().keys().copied());
+        authors.sort_by_cached_key(|id| derive_slot(&(id, former_id)));
+        let hashes: Vec<_> = (authors.into_iter())
+            .flat_map(|author| hash_namings(former_view, author))
             .filter(|hash| !keys.removed_name_hashes.contains(hash))
+            .take(MAX_WITHDRAWN_NAME_COUNT)
             .collect();
-        hashes.sort_by_cached_key(|hash| derive_slot(&(hash, former_id)));
-        hashes.truncate(MAX_WITHDRAWN_NAME_COUNT);
         keys.removed_name_hashes.extend(hashes);
         keys.removed_name_hashes.truncate(MAX_REMOVED_NAME_COUNT);
         FILE.save(disk, &keys).await
@@ -93,11 +112,14 @@ impl FormerKeys {
         else {
             return false;
         };
+        let is_in_effect = (self.removed_name_hashes)
+            .contains(&hash_name_in_effect(&pending.name, pending.author));
         // The first builds of 0.7.0 hashed the name alone.
         (ids[..=index]
             .iter()
             .map(|id| hash_removal(&pending.name, *id)))
-        .chain([derive_slot(&pending.name) as u32, pending.version_tag])
+        .chain([derive_slot(&pending.name) as u32])
+        .chain((!is_in_effect).then_some(pending.version_tag))
         .any(|hash| self.removed_name_hashes.contains(&hash))
     }
 

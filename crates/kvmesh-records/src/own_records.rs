@@ -237,7 +237,7 @@ impl OwnRecords {
         self.sign_record(header, Bytes::new())
     }
 
-    /// Signs the withdrawal that would follow the publication of the pending name with `tag`.
+    /// Signs an empty record that supersedes the publication of the pending name with `tag`.
     /// Returns `None` if every slot has a name.
     pub fn sign_pending_withdrawal(
         &self,
@@ -247,13 +247,16 @@ impl OwnRecords {
         let signer = self.credentials.key_pair.public_key();
         let sign_in_slot = |&slot| {
             let stored = records.get_named_record(signer, slot);
+            let version =
+                NameVersion::compute_next(stored.map(|stored| stored.header.version), tag);
             self.sign_withdrawal(Header {
                 key: RecordKey {
                     topic: NAMED_TEMPLATE_TOPIC,
                     signer,
                     slot,
                 },
-                version: NameVersion::compute_next(stored.map(|stored| stored.header.version), tag),
+                // The version after a naming's is replayable, so this box would supersede it.
+                version: version.saturating_add(1),
                 urgency: Urgency::Immediate,
             })
         };

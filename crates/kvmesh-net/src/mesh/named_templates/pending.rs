@@ -235,6 +235,8 @@ impl Mesh {
         if quorum_kind == QuorumKind::Fixed {
             self.sync_with_fixed_quorum().await?;
         }
+        let publication_lock = self.lock_state().name_commands.publication_lock.clone();
+        let _publisher = publication_lock.lock().await;
         if !is_current() || self.is_outdated(pending, own_keys) {
             return Ok(());
         }

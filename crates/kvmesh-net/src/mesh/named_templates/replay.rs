@@ -31,6 +31,9 @@ pub struct NameCommands {
     withdrawn_names: BTreeMap<RecordId, u128>,
     /// The value in the file of [`super::naming_debt`], once that has been read.
     pub(super) saved_debt: Option<f64>,
+    /// Held from the signing of a pending name's record until its confirmation. Otherwise the
+    /// empty records of many pending withdrawals would supersede each other without end.
+    pub(super) publication_lock: Arc<tokio::sync::Mutex<()>>,
     /// Signals that a name or withdrawal of this box was inserted.
     pub wakeup: Arc<Notify>,
 }

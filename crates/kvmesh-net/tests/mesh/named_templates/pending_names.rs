@@ -1,5 +1,7 @@
 //! Commands on a box whose names are pending.
 
+use kvmesh_records::FormerKeys;
+
 use super::*;
 
 /// Restarts box 0 with `texts` as pending names from a former mesh. Returns their names.
@@ -69,5 +71,57 @@ fn withdrawal_on_a_single_box_outlasts_a_backup_once_the_mesh_has_grown() {
         sleep_seconds(60).await;
         restore_isolated_box(&mut cluster, &files).await;
         assert_texts_after_heal(&cluster, &[]).await;
+    });
+}
+
+#[test]
+fn many_withdrawals_of_a_single_box_end_once_the_mesh_has_grown() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(3), 1).await;
+        let mesh = &cluster.meshes[0];
+        for index in 0..60 {
+            let name = name_text(mesh, "draft", &index.to_string()).await;
+            mesh.withdraw_named_template(&name).await.unwrap();
+        }
+        for index in 0..7 {
+            name_text(mesh, "final", &index.to_string()).await;
+        }
+        for index in 1..3 {
+            cluster.start_box(index).await;
+        }
+        sleep_seconds(60).await;
+        let paths = cluster.network.get_disk(0).list_paths("records/pending");
+        assert_eq!(paths.len(), 0);
+        wait_for_entries(&cluster, 7).await;
+    });
+}
+
+#[test]
+fn former_keys_show_the_withdrawal_of_a_backups_name_until_it_is_named_again() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(3), 3).await;
+        let load_view = async |index| {
+            sleep_seconds(30).await;
+            let credentials =
+                Credentials::enrol(&cluster.invitation, create_key_pair(index), "flat");
+            let disk = cluster.network.get_disk(index);
+            (MeshView::load(&disk, &credentials).await.unwrap(), disk)
+        };
+        let name = name_text(&cluster.meshes[0], "recipes", "soup").await;
+        name_text(&cluster.meshes[0], "unrelated", "cake").await;
+        let (view, disk) = load_view(0).await;
+        let pending_names = PendingName::collect_own_names(&disk, &view, || 1).await;
+        let pending = &pending_names.unwrap()[0];
+        let shows_withdrawal = async |index| {
+            let (view, disk) = load_view(index).await;
+            let new_id = create_key_pair(100 + index).public_key();
+            (FormerKeys::save_replacement(&disk, &create_key_pair(index), new_id, &view).await)
+                .unwrap();
+            (FormerKeys::load(&disk).await.unwrap()).shows_removal(new_id, pending)
+        };
+        (cluster.meshes[0].withdraw_named_template(&name).await).unwrap();
+        assert!(shows_withdrawal(1).await);
+        name_text(&cluster.meshes[0], "recipes", "soup").await;
+        assert!(!shows_withdrawal(2).await);
     });
 }
