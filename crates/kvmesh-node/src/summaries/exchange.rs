@@ -11,6 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use kvmesh_core::identity::NodeId;
+use kvmesh_net::mesh::Mesh;
 use kvmesh_net::neighbors::Neighbors;
 use kvmesh_net::transport::{CallProgress, Priority, RetryStep, SendPermit, Service, Transport};
 use parking_lot::Mutex;
@@ -44,6 +45,12 @@ const MIN_ATTEMPT_COUNT: u32 = 10;
 /// neighbors mean a partition or a power cut, and each gets fewer extra attempts.
 const RETRANSMISSION_GAP: Duration = Duration::from_millis(900);
 const MAX_SHARED_ATTEMPT_INTERVAL: Duration = Duration::from_secs(7);
+/// Gives 60 more attempts, which all fail for one delta in 500 on a link that begins to lose 90 %.
+const DENSE_ATTEMPT_INTERVAL: Duration = Duration::from_millis(330);
+/// Ordinary loss rarely needs more attempts than this.
+const SPARSE_ATTEMPT_COUNT: u32 = 3;
+/// Each box of a mesh of this size can afford dense attempts for one datagram at a time.
+const DENSE_ATTEMPT_MEMBER_COUNT: f64 = 600.0;
 /// On a box that hears its neighbors' pings, but gets no response from any member. The mesh notices
 /// the end of that within seconds, which ends this wait too.
 const ISOLATED_ATTEMPT_INTERVAL: Duration = Duration::from_secs(15);
@@ -53,6 +60,7 @@ const CONTACT_LEAD_TIME: Duration = Duration::from_secs(4);
 #[derive(Clone)]
 pub struct Requester {
     transport: Transport,
+    mesh: Mesh,
     neighbors: Neighbors,
     /// The datagrams that are awaiting a response.
     part_count: Arc<AtomicU32>,
@@ -77,9 +85,10 @@ impl Drop for PartRegistration<'_> {
 }
 
 impl Requester {
-    pub fn new(transport: Transport, neighbors: Neighbors) -> Self {
+    pub fn new(mesh: Mesh, neighbors: Neighbors) -> Self {
         Self {
-            transport,
+            transport: mesh.transport().clone(),
+            mesh,
             neighbors,
             part_count: Arc::default(),
             timeout_times: Arc::default(),
@@ -172,7 +181,12 @@ impl Requester {
         if self.transport.get_running_time() < START_PERIOD {
             return RetryStep::RetryAfter(interval.min(INITIAL_ATTEMPT_INTERVAL));
         }
-        RetryStep::RetryAfter(interval)
+        if progress.attempt_count < SPARSE_ATTEMPT_COUNT {
+            return RetryStep::RetryAfter(interval);
+        }
+        let mesh_share = self.mesh.get_members().len() as f64 / DENSE_ATTEMPT_MEMBER_COUNT;
+        let load = (f64::from(part_count) * mesh_share).max(1.0);
+        RetryStep::RetryAfter(interval.min(DENSE_ATTEMPT_INTERVAL.mul_f64(load)))
     }
 }
 

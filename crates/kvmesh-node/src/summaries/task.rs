@@ -133,7 +133,7 @@ impl SyncTask {
             due_ids: VecDeque::new(),
             publication_time: None,
             earliest_publication_time: Instant::now(),
-            requester: Requester::new(mesh.transport().clone(), neighbors.clone()),
+            requester: Requester::new(mesh.clone(), neighbors.clone()),
             neighbor_changes: neighbors.subscribe(),
             datagrams: mesh.transport().receive_datagrams(Service::Summaries),
             result_sender,

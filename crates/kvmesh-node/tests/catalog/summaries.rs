@@ -352,6 +352,35 @@ fn known_issue_first_delta_crosses_a_near_link_that_begins_to_lose_90_percent() 
     }
 }
 
+/// Among 100 boxes, the link of each holder in turn, or of one of its neighbors, loses 90 %.
+async fn send_deltas_over_sudden_loss(is_own_link: bool) {
+    let cluster = Cluster::start(LinkConfig::flat(100), 24).await;
+    for holder in 0..20 {
+        let neighbors = cluster.list_neighbors(holder);
+        let lossy_index = if is_own_link { holder } else { neighbors[0] };
+        set_path(&cluster, lossy_index, 8.0, 0.9);
+        let key = cluster.save_blocks(holder, 0..1, None).await[0];
+        let is_current =
+            || (neighbors.iter()).all(|index| cluster.is_in_catalog(*index, holder, &key));
+        cluster.wait_until(PROMISED_DELAY_S, is_current).await;
+        set_path(&cluster, lossy_index, 8.0, 0.0);
+        // The evidence of loss expires.
+        sleep_seconds(1200).await;
+    }
+}
+
+#[test]
+fn first_delta_reaches_a_neighbor_that_begins_to_lose_90_percent_in_a_large_mesh() {
+    run_simulation(send_deltas_over_sudden_loss(false));
+}
+
+/// The failure of many boxes looks the same, and 24 neighbors share the attempts.
+#[test]
+#[should_panic(expected = "condition is false after 30 s")]
+fn known_issue_first_delta_leaves_a_box_that_begins_to_lose_90_percent_in_a_large_mesh() {
+    run_simulation(send_deltas_over_sudden_loss(true));
+}
+
 #[test]
 fn full_default_cache_is_advertised_within_60_s_of_a_power_cut_during_a_prompt() {
     run_simulation(async {
