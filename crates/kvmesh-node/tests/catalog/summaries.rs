@@ -331,10 +331,8 @@ fn timeout_of_another_service_does_not_end_the_attempts_of_a_delta() {
     });
 }
 
-/// A dead neighbor looks the same, and gets too few attempts for this loss.
 #[test]
-#[should_panic(expected = "condition is false after 30 s")]
-fn known_issue_first_delta_crosses_a_near_link_that_begins_to_lose_90_percent() {
+fn first_delta_crosses_a_near_link_that_begins_to_lose_90_percent() {
     for seed in 1..=40 {
         run_simulation(async {
             let cluster = Cluster::start(
