@@ -1,6 +1,8 @@
 //! Measures discovery and recovery with 600 boxes, against the true topology.
 
-use kvmesh_sim::{LinkConfig, run_simulation};
+use std::time::Duration;
+
+use kvmesh_sim::{DiskFaults, LinkConfig, run_simulation};
 
 use crate::cluster::{Cluster, TestNode, sleep_seconds};
 
@@ -159,5 +161,49 @@ fn large_summaries_recover_from_a_power_cut() {
             ..LinkConfig::building(100)
         };
         measure_power_cut(&mut Cluster::start(config, 24).await, 1000).await;
+    });
+}
+
+/// The snapshots of all boxes share the channel in the last seconds of the deadline.
+#[test]
+#[ignore = "saves 570,000 blocks"]
+#[should_panic(expected = "recovery_time is")]
+fn known_issue_full_caches_of_all_boxes_are_advertised_within_60_s_of_a_power_cut() {
+    run_simulation(async {
+        let config = LinkConfig {
+            link_mbps: [2.0, 8.0],
+            loss: 0.02,
+            ..LinkConfig::building(BOX_COUNT)
+        };
+        let mut cluster = Cluster::new(config, 24);
+        cluster.start_nodes(0..BOX_COUNT).await;
+        cluster.wait_until_settled(1200).await;
+        let mut keys = Vec::new();
+        for index in 0..BOX_COUNT {
+            keys = cluster.save_blocks(index, 0..950, None).await;
+        }
+        (0..BOX_COUNT).for_each(|index| cluster.network.power_off_node(index));
+        cluster.start_nodes(0..BOX_COUNT).await;
+        for index in 0..BOX_COUNT {
+            // A block of 1 MB at 20 MB/s.
+            cluster.network.get_disk(index).set_faults(DiskFaults {
+                latency: Duration::from_millis(50),
+                ..DiskFaults::default()
+            });
+        }
+        // A sample, because checking all keys takes minutes.
+        let has_keys = |index, holder| {
+            (keys.iter().step_by(25)).all(|key| cluster.is_in_catalog(index, holder, key))
+        };
+        let is_current = || {
+            (0..BOX_COUNT).all(|holder| {
+                (cluster.list_neighbors(holder).iter()).all(|index| has_keys(*index, holder))
+            })
+        };
+        let recovery_time = cluster.wait_until(300, is_current).await;
+        assert!(
+            recovery_time <= Duration::from_secs(60),
+            "recovery_time is {recovery_time:?}"
+        );
     });
 }

@@ -433,19 +433,19 @@ fn last_blocks_of_a_small_cache_do_not_wait_for_each_other_after_a_restart() {
     });
 }
 
-/// The card needs 50 s for the verification, and no block may be advertised without it.
+/// At 10 MB/s, the card needs 100 s for the verification, and no block may be advertised without it.
 #[test]
-#[should_panic(expected = "condition is false after 30 s")]
-fn known_issue_full_default_cache_is_advertised_within_30_s_of_a_restart() {
+#[should_panic(expected = "condition is false after 60 s")]
+fn known_issue_full_default_cache_on_a_slow_card_is_advertised_within_60_s_of_a_power_cut() {
     run_simulation(async {
         let mut cluster = Cluster::start(LinkConfig::flat(3), 24).await;
         cluster.save_blocks(0, 0..1000, None).await;
-        cluster.start_nodes([0]).await;
+        (0..3).for_each(|index| cluster.network.power_off_node(index));
+        cluster.start_nodes(0..3).await;
         cluster.network.get_disk(0).set_faults(DiskFaults {
-            latency: Duration::from_millis(50),
+            latency: Duration::from_millis(100),
             ..DiskFaults::default()
         });
-        (cluster.wait_until(10, || !cluster.are_catalogs_current(0..3))).await;
-        (cluster.wait_until(PROMISED_DELAY_S, || cluster.are_catalogs_current(0..3))).await;
+        (cluster.wait_until(60, || cluster.are_catalogs_current(0..3))).await;
     });
 }
