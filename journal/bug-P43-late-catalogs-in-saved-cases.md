@@ -20,6 +20,8 @@ Records between distant boxes fill the relay's queues for up to 23 s. In the run
 
 None was kept: the gain is within the noise, and each delays records.
 
-Two later builds took 22.9 and 25.0 s, without a fix.
+Later builds took 19 to 41 s unshifted, and 16 to 32 s in eight shifted runs. In the run of 41 s, the late holder was the relay itself, and its own requests took up to 18 s.
+Its deltas wait in the queue of the forwarded records, and most senders of those measure no delay. [Faster attempts](bug-P53-sudden-heavy-loss.md) did not help: the mean of four shifted runs was 23 s with and without them.
+A separate radio queue for summaries was not tried, because neither the transport nor the simulator has one.
 
 **Test.** The saved case, which fails only with some timings.
