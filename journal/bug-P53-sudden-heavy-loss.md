@@ -10,7 +10,7 @@ from 373 to 423, which worsens [P7](bug-P7-mass-restart.md).
 
 **Fix.** A box's silent neighbors share that rate: among 600 boxes, one gets all of it, and six or more get nothing extra. A smaller mesh affords proportionally more.
 
-**Cost.** Each neighbor of a box that dies alone sends it about 50 more packets, once. One simulation of `faults-building` had 227 control packets/s, against 229 without the fix.
+**Cost.** Each neighbor of a box that dies alone sends it about 50 more packets, once. One simulation of `faults-building` had 227 control packets/s, against 229 without the fix, and under 802.11s 224 against 229.
 
 **Open.** If a box's own radio begins to lose 90 % in a mesh of more than 25, all its neighbors are silent at once. That looks like a partition or an outage of all radios, in which faster attempts flood the mesh.
 

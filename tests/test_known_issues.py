@@ -24,12 +24,12 @@ RUST_TESTS = {
     "S3": "known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box",
     "S27": "known_issue_boxes_that_all_missed_a_revocation_give_the_revoked_box_nothing",
     "S29": "known_issue_handshake_just_before_a_crash_is_not_delivered_again",
-    "P6": "known_issue_full_default_cache_is_advertised_within_30_s_of_a_restart",
+    "P6": "known_issue_full_default_cache_on_a_slow_card_is_advertised_within_60_s_of_a_power_cut",
     "P7": "known_issue_mass_restart_stays_within_the_packet_budget",
     "P81": "known_issue_box_that_reconnects_to_a_few_distant_members_gets_an_edit",
     "P89": "known_issue_download_of_a_staged_text_refuses_no_request",
     "P92": "known_issue_commands_interrupt_an_unread_answer_that_exceeds_a_snapshot",
-    "P53": "known_issue_first_delta_crosses_a_near_link_that_begins_to_lose_90_percent",
+    "P53": "known_issue_first_delta_leaves_a_box_that_begins_to_lose_90_percent_in_a_large_mesh",
 }
 CASES = {
     "H21": "engine/memory_of_a_small_machine.py",
