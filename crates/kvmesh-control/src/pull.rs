@@ -2,10 +2,12 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{MAX_RECORD_BYTES, RecordId};
+use tokio::sync::Mutex;
 use tokio::time::Instant;
 
 use crate::links::LinkTable;
@@ -46,6 +48,8 @@ pub struct PullQueue {
     pub failure_times: BTreeMap<NodeId, Instant>,
     /// Whether `BULK_RECORD_COUNT` records were missing since the queue was last empty.
     is_bulk: bool,
+    /// Held while closures are downloaded ahead of the queues.
+    pub closure_lock: Arc<Mutex<()>>,
 }
 
 /// Records that fit in one chunk, or one larger record.

@@ -1,7 +1,9 @@
 //! Compares revocations and invitation closures with one peer. Equal boxes exchange two small
 //! packets, and a box answers even before it has caught up.
 
+use std::future::pending;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_control::protocol::{
@@ -11,11 +13,14 @@ use kvmesh_control::push::create_revocation_pushes;
 use kvmesh_control::reconcile::Message;
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{Record, RecordKey};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
 use super::state::State;
+
+/// In congestion, urgent requests are at most 0.7 s apart.
+const STALL_PERIOD: Duration = Duration::from_secs(6);
 
 impl State {
     /// The revocations after `cursor`, preceded by this box's membership record. A joining box
@@ -102,9 +107,16 @@ impl Mesh {
         }
 
         self.lock_state().reconciler.gate.download_count += 1;
-        let peer_ids = self
-            .download_listing(peer, page, true, create_request)
-            .await;
+        let announcements = page.announcements.clone();
+        let download_closures = async {
+            self.download_first_closures(peer, &announcements).await;
+            pending().await
+        };
+        let peer_ids = tokio::select! {
+            biased;
+            ids = self.download_listing(peer, page, true, create_request) => ids,
+            never = download_closures => never,
+        };
         self.lock_state().reconciler.gate.download_count -= 1;
         let peer_ids = peer_ids?;
         let requests = {
@@ -122,6 +134,41 @@ impl Mesh {
                 .await?;
         }
         Some(())
+    }
+
+    /// Until it has the closures, a box sends no summary, and in the queue of `pull` they could take
+    /// minutes. So one peer at a time delivers them urgently. If it stalls, the next that responds does.
+    async fn download_first_closures(
+        &self,
+        peer: NodeId,
+        announcements: &[Announcement],
+    ) -> Option<()> {
+        (!self.lock_state().reconciler.gate.has_synced_peer()).then_some(())?;
+        let lock = self.lock_state().pull_queue.closure_lock.clone();
+        let _guard = lock.try_lock().ok()?;
+        for item in announcements {
+            if item.size_bytes as usize > MAX_CHUNK_BYTES
+                && self.lock_state().needs_record(&item.id)
+            {
+                tokio::select! {
+                    biased;
+                    result = self.download_urgently(peer, *item, RetryPolicy::NORMAL) => result?,
+                    () = self.wait_for_stall() => return None,
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// Resolves once urgent downloads have got fewer than four chunks in a [`STALL_PERIOD`].
+    async fn wait_for_stall(&self) {
+        loop {
+            let start_time = Instant::now();
+            sleep(STALL_PERIOD).await;
+            if self.lock_state().freshness.chunk_times[0] < Some(start_time) {
+                return;
+            }
+        }
     }
 
     /// Downloads the revocations of `peer` that fit a datagram. The first request follows `policy`.

@@ -144,3 +144,45 @@ fn peer_sampling_does_not_grow_while_a_large_invitation_closure_is_downloaded() 
         cluster.wait_until([RECEIVER], 30, has_closure).await;
     });
 }
+
+/// Starts a new box on a slow link, which must get a closure of ten chunks within `timeout_s`.
+async fn join_after_closure(seed: u64, has_stalling_holder: bool, timeout_s: u64) {
+    const BOX_COUNT: usize = 200;
+    let config = LinkConfig {
+        seed,
+        ..LinkConfig::flat(BOX_COUNT + 1)
+    };
+    let mut cluster = Cluster::start(config, BOX_COUNT).await;
+    cluster.close_invitation().await;
+    sleep_seconds(120).await;
+    cluster.network.apply_fault(&LinkFault::Degrade {
+        nodes: vec![BOX_COUNT],
+        mbps: 0.05,
+        loss: 0.0,
+        corruption: 0.0,
+    });
+    let mut first_holder = None;
+    cluster.network.set_packet_filter(move |packet| {
+        !has_stalling_holder
+            || packet.destination != BOX_COUNT
+            || packet.payload.len() < 1200
+            || packet.source != *first_holder.get_or_insert(packet.source)
+    });
+    let invitation = cluster.operator.create_invitation([4; 32]);
+    let mesh = cluster.start_with_invitation(BOX_COUNT, &invitation).await;
+    cluster.meshes.push(mesh);
+    let invitation_id = cluster.invitation.id();
+    let has_closure = |mesh: &Mesh| mesh.is_invitation_closed(&invitation_id);
+    let delay = (cluster.wait_until([BOX_COUNT], timeout_s, has_closure)).await;
+    println!("the closure arrived after {delay:?}");
+}
+
+#[test]
+fn joining_box_downloads_a_closure_urgently() {
+    run_with_seeds(async |seed| join_after_closure(seed, false, 10).await);
+}
+
+#[test]
+fn joining_box_replaces_a_holder_that_stalls_a_closure() {
+    run_with_seeds(async |seed| join_after_closure(seed, true, 20).await);
+}
