@@ -1,6 +1,6 @@
-# P54: A joining box exchanges no summaries until it has the invitation's closure
+# P54: A joining box exchanged no summaries until it had the invitation's closure
 
-**Open.** A model found this in the saved large cases, after [S27's fix](bug-S27-summary-to-revoked-box.md), and after the simulator began to close the invitation after the join.
+**Found by** a model, in the saved large cases, after [S27's fix](bug-S27-summary-to-revoked-box.md), and after the simulator began to close the invitation after the join.
 
 **How it shows.** A catalog took 54 s in `sweeps-after-a-heal-fill-slow-links`. One build earlier, one took 85 s in `joining-boxes-resume-behind-slow-relays`. Each time, a joining box had a neighbor, received its requests, and did not respond.
 
@@ -9,8 +9,11 @@ and it asked a reachable one only 42 s later. In the second, its downloads yield
 
 **Rejected.** Sending summaries after 10 s again would restore S27. Not linking until then would pass the check, but give no box a catalog sooner.
 
-**Tried.** An urgent download of the closure, in one run of the second case. The worst catalog took 29.2 instead of 69.5 s, but the worst revocation 39 instead of 9 s. It was not kept.
+**Fix.** A box without a synced peer downloads closures urgently, from one peer at a time. If that peer delivers fewer than four chunks in 6 s, the next peer that responds takes over.
+In the second case, the median wait for the closure fell from 93 to 6 s, and the worst catalog from 86.9 to 18.8 s. Nine of 58 waits still exceeded 30 s; they include pauses and power cuts, and were not traced.
 
-**Not tried.** Switching to a peer that has just responded.
+**Wrong guess.** An earlier urgent download was dropped after one run in which a revocation took 39 instead of 9 s. That delay varies as much between builds: it was 56.5 s before this fix, and 20 s with it.
 
-**Test.** Those two saved cases. Which one fails depends on the timing: in the last run it was `joining-boxes-resume-behind-slow-relays`, with 54 s.
+**Test.** `joining_box_downloads_a_closure_urgently` and `joining_box_replaces_a_holder_that_stalls_a_closure`, which both fail without the fix. Both saved cases and seed 7024 of 600 boxes pass.
+
+**Cost.** A joining box may download a closure twice. Its first download does not yield to congestion.

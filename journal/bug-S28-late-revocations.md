@@ -22,8 +22,14 @@ A limit remains if the change connects only two isolated boxes of 600. Neither i
 **How it shows.** Among 100 boxes with links of 0.5 Mbps and 24 % loss, six boxes first join just before a power cut. In all ten seeds some are late, by up to 188 s after the restart; 0.6.0 takes up to 185 s.
 The saved case `join-path-loses-95-percent` took 60 to 100 s on three builds.
 
-**Cause.** A joining box knows only the distant join address. In the traced seed, joining boxes got almost no response from it for 70 to 90 s. Summaries and their retries were 70 % of all packets meanwhile, so they probably fill the relays' queues.
+**Cause.** A joining box knows only the distant join address. In the traced seed, joining boxes got almost no response from it for 70 to 90 s. Summaries and their retries were 70 % of all packets meanwhile, and the relays' queues were full.
+In another trace, no request of two joining boxes reached the join address for 90 s, while queues on their paths held their limit of 64 frames.
 
-**Tried.** An eighth of the loss probes, in case those congest the path: all ten seeds were still late. Not tried: slower retries of summaries, which have a deadline too, and a response that names members near the joining box.
+**Tried.** An eighth of the loss probes, in case those congest the path: all ten seeds were still late.
+Retries of all boxes up to 8 s apart instead of 2 s while relays are slow, with fewer probes, cut the worst delay of three seeds from 117 to 185 s to 64 to 78 s. None of eight such variants met 60 s in all three seeds.
+The slower retries also gave late catalogs in all four saved large cases that finished, by up to 40 s. They were not kept, because the joining box serves nobody meanwhile.
+A response that names members near the joining box would not help, because no response arrives.
+
+If 300 of 600 boxes first join at once on ordinary links, the last gets a revocation after 120 s too.
 
 **Test.** `test_known_issue[S28]`.
