@@ -35,7 +35,6 @@ CASES = {
     "H21": "engine/memory_of_a_small_machine.py",
     "S28": "simulator/slow_lossy_join.case.jsonl",
     "P43": "../../crates/kvmesh-lab/tests/large_regressions/one-relay-serves-many-slow-boxes.case.jsonl",
-    "P54": "../../crates/kvmesh-lab/tests/large_regressions/joining-boxes-resume-behind-slow-relays.case.jsonl",
 }
 
 
