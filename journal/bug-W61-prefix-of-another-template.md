@@ -11,6 +11,10 @@ After it had computed its whole template, its answers were still wrong.
 
 **Test.** `recomputation_exposes_colluders_of_another_template_with_the_same_prefix` had a wrong answer before.
 
-**Cost.** About 130 bytes per fetched block, in a trailing field that is omitted after the audit. After a downgrade, an earlier release discards a template's file that still has it.
+**Two gaps in that fix**, which a model found by reading it. The digests were recorded after the prefill, but a long prompt saves blocks earlier; they are now recorded when a header is accepted.
+And a withdrawal erased them, so a text that was marked again had wrong answers; its file now keeps them.
+`fetch_of_a_prompt_that_saved_blocks_during_its_prefill_is_audited_after_a_crash` and `recomputation_exposes_colluders_of_a_text_that_was_withdrawn_before_its_audit` failed before.
+
+**Cost.** One more small write per fetch, with about 130 bytes per block, in a trailing field that is omitted after the audit. After a downgrade, an earlier release discards a template's file that still has it.
 
 **A lead without a bug.** An audit replaces no block while the write budget is spent. That block is either equal to the computed one, or rests on a signer that the comparison blocks.

@@ -374,7 +374,6 @@ impl PromptRunner {
         if let Some(template) =
             (job.template.clone()).filter(|template| !is_local || was_fetched(template.version))
         {
-            (self.trust).record_fetched_headers(&template, &sequence.fetched_headers);
             let mut job = BackgroundJob::new(Purpose::Attestation, template);
             job.fetched_headers = sequence.fetched_headers.clone();
             self.work.push_background_job(job);

@@ -472,6 +472,9 @@ impl FetchSession<'_> {
                 provenance: provenance.ok_or(DownloadError::Untrusted)?,
                 certificate,
             });
+            if let Some(version) = self.fetch.version {
+                (fetcher.trust).record_fetched_header(version, &self.fetch.layout, &accepted);
+            }
             let mut slices = Vec::new();
             for slice_index in slice_indexes.clone().rev() {
                 if get_slice_range(id, slice_index).end <= self.fetch.buffer.get_position()

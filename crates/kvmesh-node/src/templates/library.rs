@@ -56,6 +56,14 @@ struct Entry {
     fetched_digests: FetchedDigests,
 }
 
+impl Entry {
+    fn merge_fetched_digests(&mut self, digests: FetchedDigests) {
+        for (block, signers) in digests {
+            (self.fetched_digests.entry(block).or_default()).extend(signers);
+        }
+    }
+}
+
 /// Omits the trailing fields that have their defaults, so that earlier releases can read the file.
 impl Serialize for Entry {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -168,8 +176,10 @@ impl Library {
         is_registered: bool,
         now_s: f64,
     ) {
+        let mut withdrawn_entry = None;
         self.update_entry(whole_text_id, |entry| {
-            entry.take_if(|entry| entry.text.is_none()).is_some()
+            withdrawn_entry = entry.take_if(|entry| entry.text.is_none());
+            withdrawn_entry.is_some()
         });
         if !self.is_marked_here(&id) {
             self.state.lock().unsaved_mark_ids.insert(id);
@@ -177,6 +187,7 @@ impl Library {
         }
         self.update_entry(id, |entry| {
             let entry = entry.get_or_insert_default();
+            entry.merge_fetched_digests(withdrawn_entry.unwrap_or_default().fetched_digests);
             let mark = (
                 true,
                 (whole_text_id != id || is_registered).then_some(whole_text_id),
@@ -279,7 +290,11 @@ impl Library {
 
     pub fn withdraw_entry(&self, id: TemplateId) {
         self.update_entry(id, |entry| {
-            *entry = Some(Entry::default());
+            *entry = Some(Entry {
+                // Private blocks may rest on that state, and are used again if the text is marked again.
+                fetched_digests: entry.take().unwrap_or_default().fetched_digests,
+                ..Entry::default()
+            });
             true
         });
     }
@@ -349,10 +364,10 @@ impl Library {
             .collect()
     }
 
-    /// Calls `change` on the digests that were fetched for the template. Does nothing without its text.
+    /// Calls `change` on the digests that were fetched for the template.
     pub fn update_fetched_digests(&self, id: TemplateId, change: impl FnOnce(&mut FetchedDigests)) {
         self.update_entry(id, |entry| {
-            let Some(entry) = entry.as_mut().filter(|entry| entry.text.is_some()) else {
+            let Some(entry) = entry else {
                 return false;
             };
             let earlier_digests = entry.fetched_digests.clone();
@@ -510,21 +525,20 @@ impl Library {
         result
     }
 
-    fn merge_stored_entry(&self, id: TemplateId, stored: Entry) {
+    fn merge_stored_entry(&self, id: TemplateId, mut stored: Entry) {
         self.update_entry(id, |entry| {
+            let stored_digests = std::mem::take(&mut stored.fetched_digests);
             let entry = entry.get_or_insert_with(|| stored.clone());
             if entry.text.is_some() && stored.text.is_none() && !entry.is_marked_here {
+                stored.fetched_digests = std::mem::take(&mut entry.fetched_digests);
                 *entry = stored;
             } else if entry.text.is_some() {
                 entry.is_registered |= stored.is_registered && !entry.is_marked_here;
                 entry.is_marked_here |= stored.is_marked_here;
                 entry.whole_text_id = entry.whole_text_id.or(stored.whole_text_id);
                 entry.certificate = entry.certificate.take().or(stored.certificate);
-                for (block, signers) in stored.fetched_digests {
-                    let known_signers = entry.fetched_digests.entry(block).or_default();
-                    known_signers.extend(signers);
-                }
             }
+            entry.merge_fetched_digests(stored_digests);
             false
         });
         self.state.lock().notify_subscriber(id);

@@ -9,6 +9,8 @@ use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, BlockKey};
+use kvmesh_core::layout::Layout;
+use kvmesh_core::template::TemplateVersion;
 use kvmesh_net::mesh::{MemberRecord, MemberTopic, Urgency};
 
 use super::Trust;
@@ -36,22 +38,21 @@ impl Trust {
         }
     }
 
-    /// Keeps what the audit of `template` needs of `fetched_headers` across a restart.
-    pub fn record_fetched_headers(
+    /// Keeps what the audit of `version` needs of `fetched`, before the prompt with `layout` uses its state.
+    pub fn record_fetched_header(
         &self,
-        template: &Template,
-        fetched_headers: &[Arc<AcceptedHeader>],
+        version: TemplateVersion,
+        layout: &Layout,
+        fetched: &AcceptedHeader,
     ) {
-        let ids = template.layout.list_blocks();
-        (self.templates.library()).update_fetched_digests(template.version.id, |digests| {
-            for fetched in fetched_headers {
-                let block = (
-                    fetched.header.id.key,
-                    fetched.header.compute_payload_digest(),
-                );
-                (digests.entry(block).or_default()).extend(&fetched.provenance.signers);
-            }
+        if !self.env.policy.attests || self.get_signed_certificate(version).is_some() {
+            return;
+        }
+        let (ids, header) = (layout.list_shared_blocks(), &fetched.header);
+        (self.templates.library()).update_fetched_digests(version.id, |digests| {
             digests.retain(|(key, _), _| ids.iter().any(|id| id.key == *key));
+            let signers = digests.entry((header.id.key, header.compute_payload_digest()));
+            signers.or_default().extend(&fetched.provenance.signers);
         });
     }
 

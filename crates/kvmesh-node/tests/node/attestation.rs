@@ -629,6 +629,54 @@ fn recomputation_exposes_colluders_of_another_template_with_the_same_prefix() {
 }
 
 #[test]
+fn recomputation_exposes_colluders_of_a_text_that_was_withdrawn_before_its_audit() {
+    run_simulation(async {
+        let text = create_text("word", 1200);
+        let (mut mesh, _, victim) = start_with_collusion(&text, create_settings()).await;
+        let request = create_request_with_private_text(&text);
+        let answer = mesh.ask_unchecked(victim, request.clone()).await;
+        assert!(!answer.is_identical, "the collusion had no effect");
+        mesh.nodes[victim].withdraw_text(&text);
+        sleep_seconds(60).await;
+        (0..NODE_COUNT).for_each(|index| mesh.network.kill_node(index));
+        mesh.start_node_again(victim).await;
+        mesh.ask(victim, create_marked_request(&text)).await;
+        sleep_seconds(300).await;
+        mesh.ask(victim, create_request("other", 0)).await;
+        mesh.ask(victim, request).await;
+    });
+}
+
+#[test]
+fn fetch_of_a_prompt_that_saved_blocks_during_its_prefill_is_audited_after_a_crash() {
+    run_simulation(async {
+        // A snapshot and the memory tier hold 2,304 tokens, so a longer prompt saves its blocks early.
+        let mut settings = create_settings();
+        settings.engine.profile.state_bytes_per_token = 16 << 10;
+        settings.engine.profile.max_snapshot_tokens = 256;
+        settings.cache_budget_bytes = 500_000_000;
+        let text = create_text("word", 1200);
+        let (mut mesh, _, victim) = start_with_collusion(&text, settings).await;
+        let system_message = text.clone() + &create_text("device", 2500);
+        let _completion = mesh.nodes[victim].submit(create_request(&system_message, text.len()));
+        sleep_seconds(45).await;
+        let status = mesh.nodes[victim].get_status();
+        assert!(
+            status.fetched_bytes > 0 && status.shared_block_count > 0 && status.prompt_count == 0,
+            "{status:?}"
+        );
+        mesh.network.power_off_node(victim);
+        let disk = mesh.network.get_disk(victim);
+        (disk.list_paths("blocks/").iter())
+            .filter(|path| !path.contains("-private-"))
+            .for_each(|path| disk.delete_files(path));
+        mesh.start_node_again(victim).await;
+        sleep_seconds(120).await;
+        assert!(mesh.nodes[victim].get_status().failed_audit_count > 0);
+    });
+}
+
+#[test]
 fn colluders_change_no_answer_to_a_text_that_their_victim_has_computed() {
     run_simulation(async {
         let text = create_text("word", 1200);
