@@ -51,6 +51,21 @@ The box read that size from a mock cgroup file, and no limit was enforced. The c
 **Cost.** Such a box keeps fewer conversations in memory, and saves copies in smaller groups, which the simulator's profiles do not model. It fetches about 550 tokens of `f16` state at a time. More than four simultaneous bodies of 1 MB get 429.
 With `f16` and no room on flash, 21 interruptions made a prefill of 24 s take 132 s.
 
+## Anonymous memory of a release build
+
+The kernel cannot evict anonymous memory, so I sampled it every 20 ms, with page tables and the schema processes. These are runs of `bench/measure_memory.py --memory-mb 427 --thread-count 2` on 9c8be6a, in a mesh of four.
+Again no limit was enforced: these runs used no cgroup.
+
+| State | Published texts with revisions | Peak RSS | Anonymous |
+| --- | --- | --- | --- |
+| `coded` | 30 MB | 439 MB | 404 MB |
+| `f16` | 70 MB | 442 MB | 420 MB |
+| `coded` | 70 MB | 485 MB | **452 MB** |
+
+An earlier run of the first row had 444 MB of RSS, and no valid sample, because the sampler counted a forking child twice.
+The virtual machine killed the box at 410 MB, so 30 MB of texts leave no room for a large mesh's other records, and 70 MB fit with neither format. The known issue therefore keeps its 10 MB.
+The smaller buffers also caused [P91](bug-P91-context-exceeds-value-limit.md) and [P92](bug-P92-replay-delays-short-prompts.md), so I did not shrink them further.
+
 **Open.** Published texts have no limit, and their revisions stay in memory. Members' records (39 MiB), the library (16 MiB) and the schema processes (56 MiB) also have limits that such a machine cannot meet together with a full context.
 Keeping revisions on flash needs a fallible read wherever a record is sent. Compressing each against its successor avoids that, but changes every use of `Record::encoded`; neither was built.
 Mapping the weights or the records would let the kernel evict them, but a damaged card could then change answers or kill the process.
