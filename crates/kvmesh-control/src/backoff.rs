@@ -43,6 +43,8 @@ impl Backoff {
     pub const DIRECT_PING: Self = Self::from_millis(80, 1000, 1.2);
     /// Of such a box, to all members. Linux takes two minutes for the path discoveries of one sweep.
     pub const MEMBER_SWEEP: Self = Self::from_millis(480_000, 1_800_000, 3.0);
+    /// Of an isolated box with a new address, to all members.
+    pub const ADDRESS_SEARCH: Self = Self::from_millis(5000, 480_000, 1.25);
 
     const fn from_millis(min_interval_ms: u64, max_interval_ms: u64, growth_factor: f64) -> Self {
         Self {

@@ -55,6 +55,9 @@ pub struct Freshness {
     /// The last response of a member to a comparison, or else the start or the end of a long pause.
     pub contact_time: Instant,
     pub contact_peer: Option<NodeId>,
+    /// When this box last began to ping all members, because it was isolated.
+    pub member_search_time: Option<Instant>,
+    pub is_searching_members: bool,
     /// When this box last got a new published template or an edit.
     pub publication_time: Option<Instant>,
     /// When a member last sent this box's digest. That does not show that it hears this box.
@@ -104,6 +107,8 @@ impl Default for Freshness {
             isolation_wakeup: Arc::default(),
             contact_time: Instant::now(),
             contact_peer: None,
+            member_search_time: None,
+            is_searching_members: false,
             publication_time: None,
             equal_query_time: Instant::now(),
             unresponsive_sender_time: None,

@@ -1,7 +1,7 @@
 //! The node's one UDP socket.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
@@ -16,6 +16,11 @@ pub const SAFE_UDP_PAYLOAD_BYTES: usize = 1232;
 pub trait Socket: Send + Sync {
     /// The address at which this socket receives.
     fn local_address(&self) -> SocketAddr;
+
+    /// The source of a datagram to `destination`, if there is a route. Sends nothing.
+    fn find_source_ip(&self, _destination: SocketAddr) -> Option<IpAddr> {
+        Some(self.local_address().ip())
+    }
 
     /// Sends without blocking. A datagram that cannot be sent is lost, like any other.
     fn send(&self, destination: SocketAddr, payload: Bytes);

@@ -31,3 +31,18 @@ async fn ipv4_mapped_addresses_are_reachable_and_never_reported() {
         assert_eq!(result.unwrap().unwrap().0, sender.local_address());
     }
 }
+
+#[tokio::test]
+async fn wildcard_socket_reports_the_source_of_its_route() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = OsConfig {
+        data_directory: directory.path().to_owned(),
+        listen_address: (Ipv4Addr::UNSPECIFIED, 0).into(),
+        relay_port: None,
+        trace_file: None,
+    };
+    let socket = create_platform(config).unwrap().socket;
+    let port = socket.local_address().port();
+    let source_ip = socket.find_source_ip((Ipv4Addr::LOCALHOST.to_ipv6_mapped(), port).into());
+    assert_eq!(source_ip, Some(Ipv4Addr::LOCALHOST.into()));
+}

@@ -97,11 +97,16 @@ impl Mesh {
         {
             return false;
         }
+        if !freshness.is_eager {
+            self.start_member_search(state);
+        }
+        let freshness = &state.freshness;
         if freshness.has_isolation_timed_out() {
             let senders = (state.link_table.peers).list_recent_senders(RECONNECTION_PERIOD);
-            return !senders.is_empty()
-                && (freshness.unresponsive_sender_time)
-                    .is_none_or(|time| time.elapsed() > UNRESPONSIVE_PERIOD);
+            return freshness.is_searching_members
+                || (!senders.is_empty()
+                    && (freshness.unresponsive_sender_time)
+                        .is_none_or(|time| time.elapsed() > UNRESPONSIVE_PERIOD));
         }
         if !freshness.is_eager {
             self.start_required_check(state);
@@ -126,6 +131,7 @@ impl Mesh {
         self.inner.platform.spawn(async move {
             loop {
                 mesh.start_required_check(&mut mesh.lock_state());
+                mesh.start_member_search(&mut mesh.lock_state());
                 sleep(HEARTBEAT_INTERVAL).await;
             }
         });

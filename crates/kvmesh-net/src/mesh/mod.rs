@@ -16,6 +16,7 @@ mod first_sync;
 mod handle;
 mod join;
 mod join_schedule;
+mod member_search;
 mod merge;
 mod named_templates;
 mod persistence;

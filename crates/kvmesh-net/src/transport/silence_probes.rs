@@ -103,26 +103,30 @@ impl Transport {
     }
 
     async fn sweep_members(&self, neighbors: &[NodeId], rng: &mut StdRng) {
-        let mut members = self.directory.list_other_members();
         for _ in 0..SWEEP_BURST_COUNT {
             // If the radios have just come up, a response prevents the burst.
             self.check_channel(select_direct_peers(neighbors)).await;
-            members.shuffle(rng);
-            // A radio discovers one path a second, in this order.
-            members.sort_by_cached_key(|id| !neighbors.contains(id));
-            self.send_pings(&members);
+            self.send_pings(&self.list_sweep_targets(neighbors, rng));
             sleep(PROBE_DURATION).await;
         }
     }
 
-    pub(super) async fn check_channel(&self, direct_peers: &[NodeId]) {
+    pub(crate) fn list_sweep_targets(&self, neighbors: &[NodeId], rng: &mut StdRng) -> Vec<NodeId> {
+        let mut members = self.directory.list_other_members();
+        members.shuffle(rng);
+        // A radio discovers one path a second, in this order.
+        members.sort_by_cached_key(|id| !neighbors.contains(id));
+        members
+    }
+
+    pub(crate) async fn check_channel(&self, direct_peers: &[NodeId]) {
         for peer in direct_peers {
             self.send_pings([peer]);
             sleep(CHANNEL_CHECK_DURATION / direct_peers.len() as u32).await;
         }
     }
 
-    fn send_pings<'a>(&self, peers: impl IntoIterator<Item = &'a NodeId>) {
+    pub(crate) fn send_pings<'a>(&self, peers: impl IntoIterator<Item = &'a NodeId>) {
         (peers.into_iter()).for_each(|peer| self.datagrams.send_ping(*peer));
     }
 }

@@ -1,7 +1,7 @@
 //! A connected box gets every confirmed record, whichever pushes it missed.
 
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll};
@@ -121,9 +121,9 @@ fn name_and_withdrawal_reach_boxes_that_lost_packets_for_8_s() {
 }
 
 /// Listens on all interfaces, and has the address of the socket `active_index`.
-struct RenumberedSocket {
-    sockets: [Arc<dyn Socket>; 2],
-    active_index: AtomicUsize,
+pub struct RenumberedSocket {
+    pub sockets: [Arc<dyn Socket>; 2],
+    pub active_index: AtomicUsize,
 }
 
 impl Socket for RenumberedSocket {
@@ -133,6 +133,10 @@ impl Socket for RenumberedSocket {
             self.sockets[0].local_address().port(),
         )
             .into()
+    }
+
+    fn find_source_ip(&self, destination: SocketAddr) -> Option<IpAddr> {
+        self.sockets[self.active_index.load(Ordering::Relaxed)].find_source_ip(destination)
     }
 
     fn send(&self, destination: SocketAddr, payload: Bytes) {

@@ -16,6 +16,7 @@ mod merging;
 mod named_templates;
 mod partial_connectivity;
 mod partitions;
+mod reconnection;
 mod renumbering;
 mod revocation_priority;
 mod scale;

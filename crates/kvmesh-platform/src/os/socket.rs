@@ -1,7 +1,7 @@
 //! A UDP socket of the operating system.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
@@ -40,6 +40,13 @@ impl OsSocket {
 impl Socket for OsSocket {
     fn local_address(&self) -> SocketAddr {
         self.local_address
+    }
+
+    fn find_source_ip(&self, mut destination: SocketAddr) -> Option<IpAddr> {
+        destination.set_ip(destination.ip().to_canonical());
+        let socket = std::net::UdpSocket::bind((self.local_address.ip(), 0)).ok()?;
+        socket.connect(destination).ok()?;
+        Some(socket.local_addr().ok()?.ip().to_canonical())
     }
 
     fn send(&self, destination: SocketAddr, payload: Bytes) {
