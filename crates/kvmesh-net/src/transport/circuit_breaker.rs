@@ -38,6 +38,8 @@ const PARTITION_PERIOD: Duration = Duration::from_secs(60);
 /// long after a reset too, in which the others receive a packet.
 const QUIET_PERIOD: Duration = Duration::from_millis(1500);
 const DISSEMINATION_PERIOD: Duration = Duration::from_secs(120);
+/// After a trip of this length, the others may be about to do so for a request.
+const LONG_TRIP_DURATION: Duration = Duration::from_secs(20);
 const MAX_NEIGHBOR_COUNT: usize = 32;
 /// Further messages count as lost.
 const MAX_WAITING_MESSAGE_COUNT: usize = 128;
@@ -72,6 +74,8 @@ pub(super) struct BreakerState {
     pub trip_time: Option<Instant>,
     /// When a packet last reset the tripped breaker.
     pub reset_time: Option<Instant>,
+    /// How long it had been tripped then.
+    trip_duration: Duration,
     waiting_messages: Vec<OutgoingMessage>,
     /// Nearest first, followed by those that the directory omits since their timeout.
     pub neighbors: Vec<NodeId>,
@@ -95,6 +99,7 @@ impl CircuitBreaker {
                 partition_time: None,
                 trip_time: None,
                 reset_time: None,
+                trip_duration: Duration::ZERO,
                 waiting_messages: Vec::new(),
                 neighbors: Vec::new(),
             }),
@@ -113,6 +118,7 @@ impl CircuitBreaker {
             self.reset_wakeup.notify_waiters();
             if trip_time <= Instant::now() {
                 state.reset_time = Some(Instant::now());
+                state.trip_duration = trip_time.elapsed();
                 messages.clear();
             }
         }
@@ -162,10 +168,18 @@ impl CircuitBreaker {
         if self.is_silence_beginning(message.service) {
             self.begin_silence(self.directory.list_breaker_neighbors());
         }
-        let reset_time = self.state.lock().reset_time;
+        let (reset_time, follows_long_trip) = {
+            let state = self.state.lock();
+            let is_reply = state.last_sender == Some(message.peer);
+            (
+                state.reset_time,
+                state.trip_duration >= LONG_TRIP_DURATION && !is_reply,
+            )
+        };
         let is_quiet = reset_time.is_some_and(|time| time.elapsed() < QUIET_PERIOD)
-            && (self.directory.get_dissemination_time())
-                .is_some_and(|time| time.elapsed() < DISSEMINATION_PERIOD);
+            && (follows_long_trip
+                || (self.directory.get_dissemination_time())
+                    .is_some_and(|time| time.elapsed() < DISSEMINATION_PERIOD));
         let mut state = self.state.lock();
         if (state.trip_time.is_none() && !is_quiet)
             || self.has_exemption()
