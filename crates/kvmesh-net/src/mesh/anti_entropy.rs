@@ -28,14 +28,17 @@ const MAX_COMPARISON_DELAY: Duration = Duration::from_secs(10);
 const RING_INTERVAL: Duration = Duration::from_secs(18);
 /// Of a large mesh without failures, which then sends two distant requests a second.
 const RING_PERIOD_PER_MEMBER: Duration = Duration::from_millis(500);
-/// Of the whole mesh, however many successors are off.
+/// Of the whole mesh, if each box has as many silent successors as this one.
 const MAX_RING_REQUESTS_PER_S: u32 = 60;
+/// A box whose silent successors suggest a group of at most this size has no such limit. Few boxes
+/// ask for it, and only their requests can find another group.
+const MAX_SPARSE_GROUP_SIZE: usize = 32;
 /// Between the requests to two peers, while none responds.
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 const ISOLATED_QUERY_INTERVAL: Duration = Duration::from_secs(2);
-/// After this many successors, the interval shrinks, so that 600 take about a minute.
+/// After this many successors, the interval shrinks, so that 180 take 18 s and 600 take 40 s.
 const SLOW_SUCCESSOR_COUNT: u32 = 3;
-const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(100);
+const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(50);
 /// A box is isolated if it has asked for this long, and has heard no member.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(6);
 /// Since the last response, if it hears members. Then congestion is likelier than a one-way partition.
@@ -172,9 +175,12 @@ impl Mesh {
     pub(super) async fn compare_with_successors(self) {
         // Of the last pass over the successors.
         let (mut end_time, mut request_count, mut digest) = (Instant::now(), 0, 0);
+        // A long pass counts toward the interval.
+        let mut long_pass_duration = Duration::ZERO;
         loop {
             let share = self.lock_state().rng.random_range(0.9..1.0);
-            sleep(RING_INTERVAL.mul_f64(share)).await;
+            let interval = RING_INTERVAL.mul_f64(share);
+            sleep(interval.saturating_sub(std::mem::take(&mut long_pass_duration))).await;
             if self.transport().had_channel_outage(RING_INTERVAL) {
                 // That explains the unanswered queries, which all boxes may have had.
                 self.lock_state().freshness.has_unanswered_query = false;
@@ -197,6 +203,7 @@ impl Mesh {
                 let min_interval = Duration::from_secs(member_count as u64) * request_count
                     / MAX_RING_REQUESTS_PER_S;
                 let is_affordable = end_time.elapsed() >= min_interval
+                    || request_count as usize * MAX_SPARSE_GROUP_SIZE >= member_count
                     || digest != state.records.compute_confirmed_digest();
                 // Before its first sync and in a long isolation, a box asks all members anyway.
                 let is_searching = !state.has_synced || state.freshness.has_isolation_timed_out();
@@ -207,9 +214,13 @@ impl Mesh {
                 digest = state.records.compute_confirmed_digest();
                 successors
             };
+            let start_time = Instant::now();
             let comparison;
             (request_count, comparison) = self.query_successors(successors).await;
             end_time = Instant::now();
+            if request_count > SLOW_SUCCESSOR_COUNT {
+                long_pass_duration = end_time - start_time;
+            }
             if let Some(comparison) = comparison {
                 self.repair_difference(comparison).await;
             }
@@ -230,9 +241,11 @@ impl Mesh {
             }
             queries.push(self.query_digest(peer));
             request_count += 1;
+            // One request per round trip fills no link.
+            let timeout_divisor = 1 + u32::from(request_count > SLOW_SUCCESSOR_COUNT);
             let interval = (QUERY_INTERVAL * SLOW_SUCCESSOR_COUNT / request_count)
                 .clamp(MIN_QUERY_INTERVAL, QUERY_INTERVAL)
-                .max(self.transport().get_loss_timeout(&peer));
+                .max(self.transport().get_loss_timeout(&peer) / timeout_divisor);
             if let comparison @ Some(_) = wait_for_comparison(&mut queries, interval).await {
                 return (request_count, comparison);
             }

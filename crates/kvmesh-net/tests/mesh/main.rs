@@ -20,6 +20,7 @@ mod reconnection;
 mod renumbering;
 mod revocation_priority;
 mod scale;
+mod sparse_groups;
 mod template_lookup;
 mod traffic;
 

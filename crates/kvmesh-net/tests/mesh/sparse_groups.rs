@@ -1,0 +1,78 @@
+//! Two small groups that reconnect while all other members are off.
+
+use futures::future::join_all;
+use kvmesh_sim::{LinkConfig, run_simulation};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+
+use crate::cluster::{Cluster, has_template_text, sleep_seconds};
+
+const TRIAL_COUNT: usize = 8;
+const EDITING_BOX_COUNT: usize = 3;
+const TRIAL_BOX_COUNT: usize = 5;
+
+/// The trials run at once, and their boxes cannot reach those of another.
+fn check_sparse_groups(box_count: usize, seed: u64) {
+    run_simulation(async {
+        let config = LinkConfig {
+            seed,
+            ..LinkConfig::flat(box_count)
+        };
+        let cluster = Cluster::start(config, box_count).await;
+        cluster.set_nearby_groups(10);
+        sleep_seconds(180).await;
+        let mut indices = Vec::from_iter(0..box_count);
+        indices.shuffle(&mut StdRng::seed_from_u64(seed));
+        for index in indices.split_off(TRIAL_COUNT * TRIAL_BOX_COUNT) {
+            cluster.network.power_off_node(index);
+        }
+        let separate_groups = |is_split: bool| {
+            let mut groups = vec![None; box_count];
+            for (position, index) in indices.iter().enumerate() {
+                let is_cut_off = is_split && position % TRIAL_BOX_COUNT >= EDITING_BOX_COUNT;
+                groups[*index] = Some((position / TRIAL_BOX_COUNT, is_cut_off));
+            }
+            (cluster.network).set_packet_filter(move |packet| {
+                groups[packet.source] == groups[packet.destination]
+            });
+        };
+        separate_groups(true);
+        sleep_seconds(100).await;
+        let publications = (indices.chunks(TRIAL_BOX_COUNT))
+            .map(|trial| cluster.publish_template(trial[0], "new"));
+        let results = join_all(publications).await;
+        sleep_seconds(45).await;
+        separate_groups(false);
+        let confirmed_trials = (indices.chunks(TRIAL_BOX_COUNT).zip(results))
+            .filter_map(|(trial, result)| result.is_ok().then_some(trial));
+        let confirmed_indices = Vec::from_iter(confirmed_trials.flatten().copied());
+        assert!(2 * confirmed_indices.len() > indices.len());
+        sleep_seconds(30).await;
+        join_all(confirmed_indices.into_iter().map(async |index| {
+            let mesh = &cluster.meshes[index];
+            // A box with a tripped circuit breaker searches only for a request.
+            if box_count >= 200 && mesh.is_isolated() {
+                mesh.wait_for_first_sync().await;
+            }
+            assert!(
+                has_template_text(mesh, "new"),
+                "box {index} of {box_count} lacks the edit"
+            );
+        }))
+        .await;
+    });
+}
+
+#[test]
+fn group_has_an_edit_within_30_s_of_reconnecting_while_most_boxes_are_off() {
+    for (box_count, seed) in [(180, 1), (180, 2), (240, 1)] {
+        check_sparse_groups(box_count, seed);
+    }
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn group_of_a_large_mesh_has_an_edit_within_30_s_of_reconnecting() {
+    (1..=2).for_each(|seed| check_sparse_groups(600, seed));
+}
