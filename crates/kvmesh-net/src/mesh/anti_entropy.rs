@@ -36,6 +36,9 @@ const MAX_SPARSE_GROUP_SIZE: usize = 32;
 /// Between the requests to two peers, while none responds.
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 const ISOLATED_QUERY_INTERVAL: Duration = Duration::from_secs(2);
+/// A check can queue more on a slow link than a single attempt waits for. A repeated query of a
+/// member that this box hears accepts a late response, which keeps the box from counting as isolated.
+const QUERIES_PER_REPEATED_QUERY: usize = 6;
 /// After this many successors, the interval shrinks, so that 180 take 18 s and 600 take 40 s.
 const SLOW_SUCCESSOR_COUNT: u32 = 3;
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(50);
@@ -152,13 +155,20 @@ impl Mesh {
                 }
                 // Until the first sync, the search for peers keeps asking the silent members.
                 if state.has_synced || !state.freshness.has_isolation_timed_out() {
-                    queries.push(self.query_digest(peer));
+                    queries.push(self.query_digest(peer, RetryPolicy::PROBE));
+                }
+                if state.freshness.running_check.is_some()
+                    && (index + 1).is_multiple_of(QUERIES_PER_REPEATED_QUERY)
+                {
+                    let senders = state.link_table.peers.list_senders_since(start_time);
+                    let sender = senders.choose(&mut state.rng);
+                    queries.extend(sender.map(|id| self.query_digest(*id, RetryPolicy::NORMAL)));
                 }
                 if state.freshness.is_isolated {
                     let senders =
                         (state.link_table.peers).list_recent_senders(ISOLATED_QUERY_INTERVAL);
                     let sender = senders.choose(&mut state.rng).filter(|id| **id != peer);
-                    queries.extend(sender.map(|id| self.query_digest(*id)));
+                    queries.extend(sender.map(|id| self.query_digest(*id, RetryPolicy::PROBE)));
                     ISOLATED_QUERY_INTERVAL
                 } else {
                     QUERY_INTERVAL
@@ -239,7 +249,7 @@ impl Mesh {
             if self.transport().had_channel_outage(RING_INTERVAL) {
                 return (0, None);
             }
-            queries.push(self.query_digest(peer));
+            queries.push(self.query_digest(peer, RetryPolicy::PROBE));
             request_count += 1;
             // One request per round trip fills no link.
             let timeout_divisor = 1 + u32::from(request_count > SLOW_SUCCESSOR_COUNT);
@@ -256,7 +266,7 @@ impl Mesh {
         )
     }
 
-    async fn query_digest(&self, peer: NodeId) -> Option<Comparison> {
+    async fn query_digest(&self, peer: NodeId, policy: RetryPolicy) -> Option<Comparison> {
         let is_busy = self.is_catching_up() || self.is_downloading();
         let (digest, was_heard) = {
             let state = &mut *self.lock_state();
@@ -268,7 +278,7 @@ impl Mesh {
             let status = state.link_table.peers.get_status(&peer);
             (digest, status.was_heard_within(ISOLATED_QUERY_INTERVAL))
         };
-        let policy = RetryPolicy::PROBE.with_urgency(true);
+        let policy = policy.with_urgency(true);
         let page = self.query_changes(peer, digest, policy).await;
         if page.is_some() {
             self.lock_state().freshness.periodic_packet_count += 1;
