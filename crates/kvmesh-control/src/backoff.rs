@@ -42,7 +42,7 @@ impl Backoff {
     /// Of a box that receives nothing, to the peers within its radio range.
     pub const DIRECT_PING: Self = Self::from_millis(80, 1000, 1.2);
     /// Of such a box, to all members. Linux takes two minutes for the path discoveries of one sweep.
-    pub const MEMBER_SWEEP: Self = Self::from_millis(480_000, 1_800_000, 3.0);
+    pub const MEMBER_SWEEP: Self = Self::from_millis(1_800_000, 3_600_000, 2.0);
     /// Of an isolated box with a new address, to all members.
     pub const ADDRESS_SEARCH: Self = Self::from_millis(5000, 480_000, 1.25);
 
