@@ -15,4 +15,6 @@ All catalogs of 600 boxes were then current 25 and 30 s after the radios (seeds 
 
 **Test.** `catalogs_are_current_after_a_burst_to_all_members`. It still failed with the corrected model and the [circuit breaker](bug-P58-outage-of-all-radios.md) alone.
 
+A review found that the model let a repeated request keep its position in the queue. It now joins the end, and the test still passes.
+
 **Cost.** Eight pings per burst. Such a box's paths to distant members still wait for the burst, for about two minutes under Linux.

@@ -38,5 +38,7 @@ Both passed before it and with a later one, and I did not trace those two delays
 If the addresses of all running boxes change, they find the join address up to 72 s later than before, and any other member after 4 to 12 minutes.
 So do a few scattered boxes that a partition cuts off from the operator's box while an edit spreads. Boxes with sharing off have no neighbors, and so no breaker.
 
+Requests and address changes [now start searches](bug-P81-few-distant-members.md), which replace most of the timed ones.
+
 **Tests.** `catalog/circuit_breaker.rs`, with two ignored tests of 600 boxes, and `path_discovery_is_paced_after_an_outage_of_all_radios`. Without the breaker, the test of outages has late catalogs,
 and a silent box contacts 164 distant members. The test of scattered boxes guards what worked before: it fails without the ping to all members.
