@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kvmesh_core::identity::KeyPair;
 use kvmesh_sim::{HwmpConfig, LinkConfig, LinkFault, run_simulation};
@@ -179,5 +180,31 @@ fn known_issue_box_that_reconnects_to_a_few_distant_members_gets_an_edit() {
         let late_nodes =
             (cluster.nodes.iter()).filter(|node| node.mesh.get_published_templates().is_empty());
         assert_eq!(late_nodes.count(), 0, "the edit is late");
+    });
+}
+
+/// A request makes its box ask all members, whose path discoveries delay those of its neighbors.
+#[test]
+#[should_panic(expected = "catalogs are late")]
+fn known_issue_catalogs_are_current_after_an_outage_with_requests_for_templates() {
+    run_simulation(async {
+        let cluster = start_idle_cluster(BOX_COUNT).await;
+        (cluster.network).enable_path_discovery(HwmpConfig::PRESCRIBED);
+        let boxes = Vec::from_iter(0..BOX_COUNT);
+        (cluster.network).apply_fault(&LinkFault::PowerOff(boxes.clone()));
+        sleep_seconds(80).await;
+        for (order, index) in (0..BOX_COUNT).step_by(5).enumerate() {
+            cluster.save_blocks(index, 0..1, None).await;
+            let mesh = cluster.nodes[index].mesh.clone();
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_millis(200) * order as u32).await;
+                mesh.wait_for_first_sync().await
+            });
+        }
+        sleep_seconds(2).await;
+        cluster.network.apply_fault(&LinkFault::PowerOn(boxes));
+        sleep_seconds(PROMISED_DELAY_S).await;
+        let is_current = cluster.are_catalogs_current(0..BOX_COUNT);
+        assert!(is_current, "catalogs are late");
     });
 }
