@@ -16,8 +16,20 @@
 | Comparisons of revocations, and link syncs | 8,000 |
 | Pushes, mostly of the 20 new fingerprints | 7,000 |
 
-**No fix was built.** The budget is 75,000, so no single change suffices. Among 1,000 boxes, the summaries, the periodic comparisons and the downloads alone exceed it, and the first two have promised deadlines.
+**Why it stays.** The budget is 75,000, so no single change suffices. Among 1,000 boxes, the summaries, the periodic comparisons and the downloads alone exceed it, and the first two have promised deadlines.
 
-**To try** for 600 boxes: postpone discovery once a box has a third of its neighbors, download several chunks per request, send new fingerprints in batches, and offer the tree only to a box without one.
+**Failed attempts.** One run each of the test below, which needs 50 packets/s. None was kept.
+
+| Attempt | Packets/s |
+| --- | --- |
+| None | 72 |
+| A box with a third of its neighbors waits 15 s before each probe and proposal | 59 |
+| New fingerprints wait ten times as long, and so share pushes | 75 |
+| Fewer offers of the tree | 72. The test has no tree |
+| All three | 62 |
+
+`faults-building` had 383 before these attempts. Discovery, offers and pushes are about 27,000 of its packets, and 40,000 would have to go.
+
+**To try** for 600 boxes: download several chunks per request, and send a restarted box no summary that it has on flash. Both change the protocol.
 
 **Test.** `known_issue_mass_restart_stays_within_the_packet_budget`: 72 packets/s among 200 boxes, whose share is 50.
