@@ -30,5 +30,8 @@ Six saved large cases failed this check, and four still did after a first fix, w
   until such a probe has failed. Letting all holders poll was rejected, because hundreds would do so for each text of a large new library.
 - After a change of the origin, stale summaries made all holders skip the wait for the advertisement, and one verifier got 500 requests. That shortcut is removed.
 
+In seed 7528 of 200 boxes, the delay of a pass and the wait for a missing advertisement alone added up to the check's limit, and the request then took 2 ms. That wait is now 5 s shorter for a published text.
+Test: the large case `pass-and-wait-for-an-advertisement-add-up`, which failed without this.
+
 **Cost.** A box whose published blocks stay withheld sends up to one probe per pass, and a few that fail after each change of the members or templates. One simulation of `house-update-building` had 199 control packets/s
 and 239 in its busiest five minutes, against 192 and 223 before these and other changes. CI does not run the large cases.

@@ -245,7 +245,9 @@ impl Certifier {
             && !self.trust.is_attested(version)
             && !self.requested_repairs.list_keys().contains(&version)
         {
-            sleep(timeout).await;
+            // A repair pass has already waited, and a published text needs no text pull.
+            let saved_wait = REPAIR_DELAY * u32::from(template.is_published());
+            sleep(timeout - saved_wait).await;
         }
         let mut needs_announcement = self.needs_announcement(version);
         let mut verifiers = self.trust.list_usable_verifiers(version.anchor);
