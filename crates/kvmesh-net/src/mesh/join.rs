@@ -112,7 +112,12 @@ impl Mesh {
                 let has_found_peer =
                     identification.is_some_and(|found| found.id != self.local_id());
                 needs_ipv4_retry &= !(has_ipv6_response && address.is_ipv4());
-                if has_found_peer && address.is_ipv6() && needs_ipv4_retry {
+                if let Some(found) = identification.filter(|_| has_found_peer)
+                    && address.is_ipv6()
+                    && needs_ipv4_retry
+                {
+                    // The join may succeed through another box, and this one would then be sent IPv6.
+                    self.transport().discard_suggested_address(&found.id);
                     // The peer may have started after the last attempt over IPv4.
                     has_ipv6_response = true;
                     continue;

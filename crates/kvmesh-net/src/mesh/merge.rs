@@ -121,6 +121,12 @@ impl Mesh {
             return None;
         };
         self.lock_state().freshness.periodic_packet_count += 1;
+        // Over IPv6, a dual-stack `peer` would be told that address, and list it instead.
+        if address.is_ipv6()
+            && (self.get_member(&peer)).is_some_and(|member| member.address.is_ipv4())
+        {
+            self.transport().discard_suggested_address(&peer);
+        }
         let is_excluded =
             || self.is_revoked(&peer) || self.lock_state().excluded_peers.contains(&peer);
         if peer == self.local_id() {

@@ -15,8 +15,7 @@ use futures::stream::FuturesUnordered;
 use kvmesh_control::backoff::Backoff;
 use kvmesh_control::freshness::{CheckResult, CheckTimes, Freshness, MIN_PAUSE, POLL_INTERVAL};
 use kvmesh_control::protocol::{
-    Delegation, ListResponse, Request, TemplateQuery, TemplateResponse, decode_message,
-    encode_message,
+    Delegation, Request, TemplateQuery, TemplateResponse, decode_message, encode_message,
 };
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::REPLICA_COUNT;
@@ -27,7 +26,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::calls::RetryPolicy;
 use super::handle::{MIN_CONGESTING_MEMBER_COUNT, Mesh};
 use super::template_download::TemplateDownloader;
-use crate::transport::{Priority, Service};
+use crate::transport::{Priority, RetryStep, Service};
 
 /// Half are neighbors, which are cheap, and half random members, which rarely share their outage.
 const SAMPLE_SIZE: usize = 8;
@@ -44,6 +43,7 @@ const WINDOW_TIMEOUT: Duration = Duration::from_millis(200);
 /// In a large mesh, while no query gets a response.
 const QUERIES_PER_PROBE: usize = 8;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(8);
+const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const ATTEMPT_COUNT: u32 = 3;
 /// For all attempts of a query, on an idle channel.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -61,8 +61,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 const LATE_PEER_QUERY_INTERVAL: Duration = Duration::from_millis(250);
 /// After a power cut, a download can take half a minute.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(60);
-/// On slow links, the queries of hundreds of silent members take minutes.
-const LARGE_MESH_CHECK_TIMEOUT: Duration = Duration::from_secs(300);
+/// At 30 kbit/s, the queries of 600 silent members take up to seven minutes.
+const LARGE_MESH_CHECK_TIMEOUT: Duration = Duration::from_secs(600);
 
 /// What a peer said about itself, once this box holds its templates.
 #[derive(Clone, Copy, Default)]
@@ -118,7 +118,8 @@ impl Mesh {
 
     /// Resolves once this box's earlier packets have left its queue. Silent members give no sign of
     /// congestion, and queries that overflowed a slow link would make running ones look dead too.
-    async fn probe_running_peer(&self) {
+    /// Returns the round-trip time of the answered attempt.
+    async fn probe_running_peer(&self, last_round_trip_time: Option<Duration>) -> Option<Duration> {
         let (peer, digest) = {
             let state = &mut *self.lock_state();
             let senders = state
@@ -129,18 +130,21 @@ impl Mesh {
             let peer = senders.into_iter().max_by_key(get_receive_time);
             (peer, state.records.compute_revocation_digest())
         };
-        if let Some(peer) = peer {
-            let request = Request::ListRevocations {
-                digest,
-                cursor: None,
-            };
-            let call = self.call_peer::<ListResponse>(
-                peer,
-                &request,
-                RetryPolicy::NORMAL.with_urgency(true),
-            );
-            let _ = timeout(PROBE_TIMEOUT, call).await;
-        }
+        let payload = encode_message(&Request::ListRevocations {
+            digest,
+            cursor: None,
+        });
+        // A lost probe stalls the check, and an early retry would lengthen the queue.
+        let interval =
+            last_round_trip_time.map_or(QUERY_TIMEOUT, |time| MIN_PROBE_INTERVAL + 2 * time);
+        let (transport, peer) = (self.transport(), peer?);
+        let call = async {
+            let permit = transport.acquire_permit(None, Priority::Revocation).await;
+            let choose_step = |_| RetryStep::RetryAfter(interval);
+            (transport.call_with_retries(peer, Service::Records, &payload, permit, choose_step))
+                .await
+        };
+        Some(timeout(PROBE_TIMEOUT, call).await.ok()??.round_trip_time)
     }
 
     /// Returns `None` if a peer is current, but may have yet to receive what this box missed.
@@ -164,6 +168,7 @@ impl Mesh {
         let is_early = check.is_large_mesh() && times.required_time.elapsed() < PROPAGATION_TIME;
         let mut is_sample_complete = false;
         let (mut probes, mut unanswered_count) = (FuturesUnordered::new(), 0);
+        let mut probe_round_trip_time = None;
         loop {
             // Later, the report is not premature, and a new attempt would discard many queries.
             if is_early && times.start_time.elapsed() < DOWNLOAD_TIMEOUT && check.has_current_peer()
@@ -184,12 +189,12 @@ impl Mesh {
             }
             queries.extend(peers.into_iter().map(|peer| check.start_query(peer)));
             if unanswered_count == QUERIES_PER_PROBE && probes.is_empty() {
-                probes.push(self.probe_running_peer());
+                probes.push(self.probe_running_peer(probe_round_trip_time));
             }
             tokio::select! {
                 biased;
                 Some(()) = queries.next() => {}
-                Some(()) = probes.next() => unanswered_count = 0,
+                Some(time) = probes.next() => (probe_round_trip_time, unanswered_count) = (time, 0),
                 () = sleep(POLL_INTERVAL) => {}
             }
         }

@@ -248,6 +248,11 @@ impl Transport {
         sessions.suggest_address(peer, address);
     }
 
+    /// Undoes [`Transport::suggest_address`], unless a session has established an address.
+    pub fn discard_suggested_address(&self, peer: &NodeId) {
+        (self.datagrams.sessions.lock()).discard_suggested_address(peer);
+    }
+
     pub fn peers(&self) -> &PeerTable {
         &self.datagrams.peers
     }

@@ -272,3 +272,56 @@ fn box_joins_over_ipv4_if_its_join_address_first_responds_over_ipv6() {
         assert_eq!(destinations.lock().last(), Some(&get_node_address(0)));
     });
 }
+
+/// Reaches the box 1 at [`IPV6_ADDRESS`] too, and no box before it has tried that address.
+struct SecondJoinBoxSocket {
+    socket: Arc<dyn Socket>,
+    /// The last address to which a packet for the box 1 was sent.
+    last_address: Mutex<Option<SocketAddr>>,
+}
+
+impl Socket for SecondJoinBoxSocket {
+    fn local_address(&self) -> SocketAddr {
+        self.socket.local_address()
+    }
+
+    fn send(&self, mut destination: SocketAddr, payload: Bytes) {
+        let mut last_address = self.last_address.lock();
+        if destination.is_ipv6() || destination == get_node_address(1) {
+            *last_address = Some(std::mem::replace(&mut destination, get_node_address(1)));
+        }
+        if last_address.is_some() {
+            self.socket.send(destination, payload);
+        }
+    }
+
+    fn poll_receive(&self, context: &mut Context<'_>) -> Poll<io::Result<(SocketAddr, Bytes)>> {
+        (self.socket.poll_receive(context)).map_ok(|(source, payload)| {
+            let address = (*self.last_address.lock()).filter(|_| source == get_node_address(1));
+            (address.unwrap_or(source), payload)
+        })
+    }
+}
+
+#[test]
+fn box_that_joins_over_ipv4_does_not_reach_the_second_join_box_over_ipv6() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_cluster(seed, 2).await;
+        let config = MeshConfig {
+            credentials: Credentials::enrol(&cluster.invitation, create_key_pair(2), "flat"),
+            join_addresses: vec![get_node_address(0), IPV6_ADDRESS.parse().unwrap()],
+            fingerprint: Fingerprint::default(),
+        };
+        let mut platform = cluster.network.start_node(2);
+        platform.socket = Arc::new(SecondJoinBoxSocket {
+            socket: platform.socket,
+            last_address: Mutex::default(),
+        });
+        let mesh = Mesh::start(&platform, config).await.unwrap();
+        cluster.meshes.push(mesh.clone());
+        let peer = cluster.get_id(1);
+        (cluster.wait_until([2], 30, |mesh| mesh.transport().has_session(&peer))).await;
+        let address = mesh.transport().get_peer_address(&peer);
+        assert_eq!(address, Some(get_node_address(1)));
+    });
+}

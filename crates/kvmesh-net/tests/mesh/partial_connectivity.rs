@@ -15,6 +15,8 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::transport::{PeerDirectory, Service, Transport};
 use kvmesh_sim::{LinkFault, get_node_address, run_simulation};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
 
 use crate::cluster::{Cluster, create_key_pair, has_template_text, run_with_seeds, sleep_seconds};
@@ -382,4 +384,21 @@ fn queries_of_silent_members_do_not_overflow_a_slow_link() {
 #[test]
 fn request_is_refused_while_its_check_has_yet_to_ask_all_members() {
     (1..=3).for_each(|seed| request_edit_in_sparse_mesh(seed, 0.03));
+}
+
+#[test]
+fn few_starting_boxes_of_a_large_mesh_accept_requests_at_40_percent_loss() {
+    const BOX_COUNT: usize = 204;
+    run_with_seeds(async |seed| {
+        let mut cluster = start_idle_cluster(seed, BOX_COUNT).await;
+        (0..BOX_COUNT).for_each(|index| cluster.network.kill_node(index));
+        let mut rng = StdRng::seed_from_u64(seed);
+        (cluster.network).set_packet_filter(move |_| !rng.random_bool(0.4));
+        for index in 0..4 {
+            cluster.start_box(index).await;
+        }
+        cluster.set_nearby_groups(10);
+        let requests = cluster.meshes[..4].iter().map(Mesh::wait_for_first_sync);
+        assert_eq!(join_all(requests).await, [true; 4]);
+    });
 }

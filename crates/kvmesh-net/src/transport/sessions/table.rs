@@ -82,6 +82,14 @@ impl SessionTable {
         }
     }
 
+    pub fn discard_suggested_address(&mut self, peer: &NodeId) {
+        if let Some(entry) = self.peers.get_mut(peer)
+            && entry.sessions.is_empty()
+        {
+            entry.address = None;
+        }
+    }
+
     /// Falls back to the listed address, after a timeout.
     pub fn reset_address(&mut self, peer: &NodeId) {
         if self.directory.get_address(peer).is_some()
