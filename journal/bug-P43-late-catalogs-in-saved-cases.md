@@ -24,4 +24,6 @@ Later builds took 19 to 41 s unshifted, and 16 to 32 s in eight shifted runs. In
 Its deltas wait in the queue of the forwarded records, and most senders of those measure no delay. [Faster attempts](bug-P53-sudden-heavy-loss.md) did not help: the mean of four shifted runs was 23 s with and without them.
 A separate radio queue for summaries was not tried, because neither the transport nor the simulator has one.
 
+`downloads-starve-the-relays-of-a-slow-half` took 33 s on one build, and 17 and 22 s on two shortly before it. That run was not traced, so it may have another cause.
+
 **Test.** The saved case, which fails only with some timings.

@@ -1,5 +1,7 @@
 # P82: A block waited minutes for its second signature
 
+**Partly fixed;** [one cause is open](#open-several-texts-at-once).
+
 **Found by** the fuzzer's `signature_delay`, in about one small seed of 500. A model traced thirteen, with a temporary log of each request. One was [the check's mistake](bug-X20-marked-prefix-of-a-replaced-text.md).
 
 **Causes.**
@@ -35,3 +37,10 @@ Test: the large case `pass-and-wait-for-an-advertisement-add-up`, which failed w
 
 **Cost.** A box whose published blocks stay withheld sends up to one probe per pass, and a few that fail after each change of the members or templates. One simulation of `house-update-building` had 199 control packets/s
 and 239 in its busiest five minutes, against 192 and 223 before these and other changes. CI does not run the large cases.
+
+## Open: several texts at once
+
+A pass starts one published text. In seed 110684, a box saved the blocks of two whose advertisements did not help, and the second waited 20 s for the next pass: 60 s in all, against the check's 51 s.
+Starting several per pass was not tried, because it multiplies the requests for a large new library, and that load was not measured.
+
+**Test.** `simulator/second_unsigned_text.case.jsonl`, which is that seed with shifted times. Two of 24 shifts fail.

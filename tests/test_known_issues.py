@@ -35,6 +35,7 @@ RUST_TESTS = {
 CASES = {
     "H21": "engine/memory_of_a_small_machine.py",
     "S28": "simulator/slow_lossy_join.case.jsonl",
+    "P82": "simulator/second_unsigned_text.case.jsonl",
     "P43": "../../crates/kvmesh-lab/tests/large_regressions/one-relay-serves-many-slow-boxes.case.jsonl",
 }
 
