@@ -15,5 +15,6 @@ In the second case, the median wait for the closure fell from 93 to 6 s, and the
 **Wrong guess.** An earlier urgent download was dropped after one run in which a revocation took 39 instead of 9 s. That delay varies as much between builds: it was 56.5 s before this fix, and 20 s with it.
 
 **Test.** `joining_box_downloads_a_closure_urgently` and `joining_box_replaces_a_holder_that_stalls_a_closure`, which both fail without the fix. Both saved cases and seed 7024 of 600 boxes pass.
+Of the other 16 saved large cases, one showed S28, and two had late signatures, which they no longer have since P82's fix.
 
 **Cost.** A joining box may download a closure twice. Its first download does not yield to congestion.

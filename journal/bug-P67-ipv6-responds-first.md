@@ -12,3 +12,4 @@
 
 **A gap in that fix,** found by a model on real processes: the skipped response had stored the IPv6 address for its sender. If the box then joined through another, it reached the first over IPv6, which made that one list IPv6.
 The address is discarded now, also when the periodic check of a join address finds a member that lists IPv4. `box_that_joins_over_ipv4_does_not_reach_the_second_join_box_over_ipv6` fails without the first part; the second has no test.
+The case on real processes, which had failed in 3 of 8 runs, passed in 8 of 8.

@@ -31,5 +31,6 @@ The slower retries also gave late catalogs in all four saved large cases that fi
 A response that names members near the joining box would not help, because no response arrives.
 
 If 300 of 600 boxes first join at once on ordinary links, the last gets a revocation after 120 s too.
+In seed 8103 of 600 boxes, 58 first join at once while the join address's links lose 10 %, and one takes 61.2 s. An earlier build took 48.2 s; the difference was not traced.
 
 **Test.** `test_known_issue[S28]`.
