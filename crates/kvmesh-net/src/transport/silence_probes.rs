@@ -25,8 +25,8 @@ pub(super) const PROBE_DURATION: Duration = Duration::from_secs(2);
 /// For a box with a recent change, which is due within 60 s. A congested channel has cleared by then.
 const EARLY_SWEEP_DELAY: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(32);
 const RECOVERY_PERIOD: Duration = Duration::from_secs(30);
-/// The second burst of a sweep makes up for losses and full queues.
-const SWEEP_BURST_COUNT: u32 = 2;
+/// The later bursts of a sweep make up for losses and full queues, and need no further path discovery.
+const SWEEP_BURST_COUNT: u32 = 6;
 /// One round trip to each direct peer on a free channel.
 pub(super) const CHANNEL_CHECK_DURATION: Duration = Duration::from_millis(160);
 
