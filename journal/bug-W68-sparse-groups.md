@@ -12,7 +12,8 @@ Among 180 members, the last box then had the edit after 13 to 16 s.
 Larger groups keep the pause, because under 802.11s each request to a dead box floods twice. Many of their boxes have short gaps, so one soon asks a box of the other group.
 
 **What remains.** From 200 members on, a box that has found no other is [isolated](bug-P81-few-distant-members.md). Without a request, the last took 30 s among 240 members and 41 s among 600.
+In a later run of 600, one box that did not yet report `isolated` lacked the edit after 30 s. A request to it waited 58 s and got the edit. I did not trace that, and the ignored test of 600 boxes expects it.
 
 **Cost.** While most boxes are off, each box of a small group sends up to 20 packets a second to them.
 
-**Test.** `group_has_an_edit_within_30_s_of_reconnecting_while_most_boxes_are_off`. The delays above are from its scenario, without and with the fix.
+**Test.** `group_has_an_edit_within_30_s_of_reconnecting_while_most_boxes_are_off`. The delays above are from its scenario, without and with the fix. The real processes then took at most 8 s, in 16 trials.
