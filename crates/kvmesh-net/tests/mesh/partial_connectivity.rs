@@ -402,3 +402,75 @@ fn few_starting_boxes_of_a_large_mesh_accept_requests_at_40_percent_loss() {
         assert_eq!(join_all(requests).await, [true; 4]);
     });
 }
+
+/// Replaces the box `index` with one whose check never ends. It passes other requests on to the box 0.
+fn start_stalled_coordinator(cluster: &Cluster, index: usize) {
+    let platform = cluster.network.start_node(index);
+    let transport = Transport::start(&platform, &create_key_pair(index), Arc::new(ProxyDirectory));
+    let mut requests = transport.receive_datagrams(Service::Records);
+    let (server_id, timeout) = (cluster.get_id(0), Duration::from_secs(1));
+    let template_response = encode_message(&TemplateResponse {
+        is_current: false,
+        verified_age_ms: None,
+        is_checking: true,
+        member_count: cluster.meshes.len() as u32,
+        page: Some(ListResponse::default()),
+    });
+    tokio::spawn(async move {
+        while let Some(request) = requests.recv().await {
+            let Some(responder) = request.responder else {
+                continue;
+            };
+            let call = transport.call(server_id, Service::Records, &request.payload, 3, timeout);
+            if let Some(Request::QueryTemplates(_)) = decode_message(&request.payload) {
+                responder.respond(&template_response);
+            } else if let Ok(response) = call.await {
+                responder.respond(&response);
+            }
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "text is outdated after the check's timeout")]
+fn known_issue_check_that_times_out_inserts_no_replaced_text() {
+    const BOX_COUNT: usize = 204;
+    run_with_seeds(async |seed| {
+        let mut cluster = start_idle_cluster(seed, BOX_COUNT).await;
+        let mut indices = Vec::from_iter(1..BOX_COUNT);
+        indices.sort_by_key(|index| cluster.get_id(*index));
+        let (coordinators, index) = ([indices[0], indices[1]], indices[BOX_COUNT - 2]);
+        let holders = indices[100..103].to_vec();
+        for index in (1..BOX_COUNT).filter(|index| !holders.contains(index)) {
+            cluster.network.kill_node(index);
+        }
+        // The holders would answer the box `index`, but do not find it.
+        let (publisher, mut is_holder_asked) = (holders[0], false);
+        cluster.network.set_packet_filter(move |packet| {
+            let ends = [packet.source, packet.destination];
+            is_holder_asked |= ends[0] == index && holders.contains(&ends[1]);
+            match ends.iter().filter(|end| holders.contains(end)).count() {
+                0 => !(ends.contains(&0) && ends.contains(&index)),
+                1 => is_holder_asked && ends.contains(&index),
+                _ => true,
+            }
+        });
+        while cluster.publish_template(publisher, "new").await.is_err() {}
+        (coordinators.iter()).for_each(|index| start_stalled_coordinator(&cluster, *index));
+        cluster.start_box(index).await;
+        let (mesh, start_time) = (&cluster.meshes[index], Instant::now());
+        mesh.set_nearby_peers(coordinators.map(|index| cluster.get_id(index)).to_vec());
+        while !mesh.wait_for_first_sync().await {
+            if start_time.elapsed() > Duration::from_secs(900) {
+                return;
+            }
+        }
+        let wait = start_time.elapsed();
+        println!("wait is {wait:?}");
+        assert!(!mesh.is_isolated() && (has_new_text(mesh) || wait.as_secs() >= 600));
+        assert!(
+            has_new_text(mesh),
+            "text is outdated after the check's timeout"
+        );
+    });
+}
