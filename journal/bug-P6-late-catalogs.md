@@ -13,4 +13,6 @@ The cost is that prompts share the CPU with it for that long. Their reads still 
 - **Full caches on all boxes.** All send large snapshots at once, 40 and 50 s after the power cut. With 950 blocks each in `building`, all catalogs were current after 55 to 58 s among 30 and 100 boxes (six runs),
   but after 101 s among 600 (two runs). Test: `known_issue_full_caches_of_all_boxes_are_advertised_within_60_s_of_a_power_cut`, which CI ignores because it takes minutes.
 
+The fuzzer applies 30 s to old blocks after a restart of only some boxes, which is stricter than the promise. In seed 112266, a card that took 162 ms per read verified a block after 28 s, and it arrived after 30.5 s.
+
 **Failed attempt.** Without the batch at 40 s, the 600 boxes took 103 s. Deltas into a filter that is sized in advance were rejected on paper: a key costs about four times as many bytes in a delta as in a snapshot.

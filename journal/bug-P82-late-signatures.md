@@ -1,6 +1,6 @@
 # P82: A block waited minutes for its second signature
 
-**Partly fixed;** [one cause is open](#open-several-texts-at-once).
+**Partly fixed;** [two causes are open](#open-several-texts-at-once).
 
 **Found by** the fuzzer's `signature_delay`, in about one small seed of 500. A model traced thirteen, with a temporary log of each request. One was [the check's mistake](bug-X20-marked-prefix-of-a-replaced-text.md).
 
@@ -44,3 +44,6 @@ A pass starts one published text. In seed 110684, a box saved the blocks of two 
 Starting several per pass was not tried, because it multiplies the requests for a large new library, and that load was not measured.
 
 **Test.** `simulator/second_unsigned_text.case.jsonl`, which is that seed with shifted times. Two of 24 shifts fail.
+
+In seed 112569, three prompts interrupted the first verifier, which signed after 58 s. A holder polls a busy verifier for twice the expected time before it asks the next, which was idle here.
+The check did not count the first among the signers, and so did not subtract its busy time. No fix was attempted.
