@@ -87,6 +87,9 @@ pub struct Freshness {
     pub provisional_peers: BTreeSet<NodeId>,
     /// Whether requests needed the running check at its start. They then do until it ends.
     pub is_check_required: bool,
+    /// Whether the last such check timed out before all members were asked. The next one asks them
+    /// itself, so that no coordinator can stall it again.
+    pub has_incomplete_check: bool,
     /// Of the first sync since the start, or since the last pause that broke the links.
     pub first_sync_time: Option<Instant>,
     pub heartbeat_time: Option<Instant>,
@@ -125,6 +128,7 @@ impl Default for Freshness {
             provisional_time: None,
             provisional_peers: BTreeSet::new(),
             is_check_required: false,
+            has_incomplete_check: false,
             first_sync_time: None,
             heartbeat_time: None,
             running_check: None,
@@ -214,7 +218,10 @@ impl Freshness {
     }
 
     pub fn finish_check(&mut self, check: CheckTimes, result: CheckResult) {
-        (self.running_check, self.is_check_required) = (None, false);
+        self.has_incomplete_check = self.is_check_required
+            && matches!(result, CheckResult::TimedOut)
+            && !self.has_provisional_result(check.required_time);
+        (self.running_check, self.is_check_required) = (None, self.has_incomplete_check);
         self.provisional_peers.clear();
         match result {
             CheckResult::Verified(time) => {

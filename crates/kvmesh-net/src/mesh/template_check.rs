@@ -348,12 +348,13 @@ impl TemplateCheck<'_> {
         if has_queried_all || self.has_provisional_reports(&peers, &state.freshness) {
             state.freshness.provisional_time = Some(start_time);
         }
-        let check_timeout =
-            if is_large_mesh && !state.freshness.has_provisional_result(required_time) {
-                LARGE_MESH_CHECK_TIMEOUT
-            } else {
-                CHECK_TIMEOUT
-            };
+        let check_timeout = if (is_large_mesh || state.freshness.has_incomplete_check)
+            && !state.freshness.has_provisional_result(required_time)
+        {
+            LARGE_MESH_CHECK_TIMEOUT
+        } else {
+            CHECK_TIMEOUT
+        };
 
         if start_time.elapsed() >= check_timeout {
             Some(CheckResult::TimedOut)
@@ -407,12 +408,13 @@ impl TemplateCheck<'_> {
         }
         let (mut coordinators, mut failed_peers, mut unqueried_peers) =
             (Vec::new(), Vec::new(), Vec::new());
+        let may_delegate = !self.mesh.lock_state().freshness.has_incomplete_check;
         for id in self.list_candidates() {
             match peers.get(&id) {
                 _ if coordinators.len() == COORDINATOR_COUNT => break,
                 None => unqueried_peers.push(id),
                 Some(_) if id > self.mesh.local_id() => {}
-                Some(peer) if peer.is_responsive => coordinators.push(id),
+                Some(peer) if peer.is_responsive && may_delegate => coordinators.push(id),
                 Some(peer) if peer.has_failed && failed_peers.len() < MAX_RETRIED_COUNT => {
                     failed_peers.push(id)
                 }
