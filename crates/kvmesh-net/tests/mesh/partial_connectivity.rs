@@ -432,16 +432,23 @@ fn start_stalled_coordinator(cluster: &Cluster, index: usize) {
 }
 
 #[test]
-#[should_panic(expected = "text is outdated after the check's timeout")]
-fn known_issue_check_that_times_out_inserts_no_replaced_text() {
-    const BOX_COUNT: usize = 204;
+fn check_that_times_out_in_a_large_mesh_inserts_no_replaced_text() {
+    check_text_after_timeout(204);
+}
+
+#[test]
+fn check_that_times_out_in_a_smaller_mesh_inserts_no_replaced_text() {
+    check_text_after_timeout(120);
+}
+
+fn check_text_after_timeout(box_count: usize) {
     run_with_seeds(async |seed| {
-        let mut cluster = start_idle_cluster(seed, BOX_COUNT).await;
-        let mut indices = Vec::from_iter(1..BOX_COUNT);
+        let mut cluster = start_idle_cluster(seed, box_count).await;
+        let mut indices = Vec::from_iter(1..box_count);
         indices.sort_by_key(|index| cluster.get_id(*index));
-        let (coordinators, index) = ([indices[0], indices[1]], indices[BOX_COUNT - 2]);
+        let (coordinators, index) = ([indices[0], indices[1]], indices[box_count - 2]);
         let holders = indices[100..103].to_vec();
-        for index in (1..BOX_COUNT).filter(|index| !holders.contains(index)) {
+        for index in (1..box_count).filter(|index| !holders.contains(index)) {
             cluster.network.kill_node(index);
         }
         // The holders would answer the box `index`, but do not find it.
@@ -461,13 +468,9 @@ fn known_issue_check_that_times_out_inserts_no_replaced_text() {
         let (mesh, start_time) = (&cluster.meshes[index], Instant::now());
         mesh.set_nearby_peers(coordinators.map(|index| cluster.get_id(index)).to_vec());
         while !mesh.wait_for_first_sync().await {
-            if start_time.elapsed() > Duration::from_secs(900) {
-                return;
-            }
+            assert!(start_time.elapsed() < Duration::from_secs(900));
         }
-        let wait = start_time.elapsed();
-        println!("wait is {wait:?}");
-        assert!(!mesh.is_isolated() && (has_new_text(mesh) || wait.as_secs() >= 600));
+        assert!(!mesh.is_isolated());
         assert!(
             has_new_text(mesh),
             "text is outdated after the check's timeout"
