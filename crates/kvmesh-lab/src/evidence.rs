@@ -28,6 +28,8 @@ pub struct Evidence {
     /// The nodes and periods in which an injection justifies removing a saved block: a read error
     /// suspends it, or a write error follows its eviction.
     pub removal_cause_periods: Vec<(usize, std::ops::Range<f64>)>,
+    /// Those with read errors.
+    pub read_error_periods: Vec<(usize, std::ops::Range<f64>)>,
     /// Of the first revocation or forgery.
     pub trust_loss_time_s: Option<f64>,
     /// Each with the time at which it began.

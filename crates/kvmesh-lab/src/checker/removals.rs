@@ -70,7 +70,7 @@ fn is_cache_full(run: &Run, node: usize, time_s: f64, budget_bytes: u64) -> bool
     let period = time_s - MAX_FAULT_DURATION_S..time_s + SAVE_GROUP_DURATION_S;
     // A block that a read error has suspended keeps its file until a retry after the fault.
     let may_be_suspended = |holding: &Holding| {
-        (run.evidence.removal_cause_periods.iter()).any(|(index, fault_period)| {
+        (run.evidence.read_error_periods.iter()).any(|(index, fault_period)| {
             *index == node
                 && fault_period.contains(&holding.period.end)
                 && time_s <= fault_period.end + MAX_RETRY_DELAY_S

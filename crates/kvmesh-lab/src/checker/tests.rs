@@ -404,7 +404,11 @@ fn a_missing_file_is_reported_unless_it_was_removed_or_wiped() {
 
 #[test]
 fn a_suspended_block_fills_the_cache_until_its_last_retry() {
-    for (removal_s, expected_violations) in [(200.0, &[][..]), (290.0, &[Durability])] {
+    for (removal_s, has_read_errors, expected_violations) in [
+        (200.0, true, &[][..]),
+        (290.0, true, &[Durability]),
+        (200.0, false, &[Durability]),
+    ] {
         let mut fixture = Fixture::new();
         // The marked block fits, but not together with the private one.
         let bytes_per_token = EngineProfile::default().state_bytes_per_token;
@@ -413,6 +417,9 @@ fn a_suspended_block_fills_the_cache_until_its_last_retry() {
             (usize::from(id.token_count) * bytes_per_token + 4096) as f64 / 1e6;
         fixture.evidence.disk_listings[0].files.clear();
         fixture.evidence.removal_cause_periods = vec![(HOLDER, 15.0..25.0)];
+        if has_read_errors {
+            fixture.evidence.read_error_periods = vec![(HOLDER, 15.0..25.0)];
+        }
         let key = derive_private_block().key;
         fixture.add_event(20.0, HOLDER, Event::BlockRemoved { key });
         fixture.add_event(removal_s, HOLDER, Event::BlockRemoved { key: id.key });

@@ -171,7 +171,10 @@ impl Case {
     }
 
     /// See [`crate::evidence::Evidence::removal_cause_periods`].
-    pub fn list_removal_cause_periods(&self) -> Vec<(usize, std::ops::Range<f64>)> {
+    pub fn list_removal_cause_periods(
+        &self,
+        includes_write_errors: bool,
+    ) -> Vec<(usize, std::ops::Range<f64>)> {
         /// A disk operation that began under a fault can end this much later.
         const MAX_OPERATION_DURATION_S: f64 = 5.0;
         let (mut periods, mut fault_start_times_s) = (Vec::new(), BTreeMap::new());
@@ -184,7 +187,8 @@ impl Case {
                 ..
             } = injection.action
             {
-                if read_error_share + write_error_share > 0.0 || capacity_bytes.is_some() {
+                let has_write_errors = write_error_share > 0.0 || capacity_bytes.is_some();
+                if read_error_share > 0.0 || (includes_write_errors && has_write_errors) {
                     fault_start_times_s
                         .entry(node)
                         .or_insert(injection.at_s - MAX_OPERATION_DURATION_S);

@@ -275,7 +275,8 @@ impl<'a> FaultyCluster<'a> {
     /// Adds what the promise checker must know of the injections.
     pub fn complete_evidence(&self, evidence: &mut Evidence) {
         evidence.exempt_answer_lines = self.list_exempt_answer_lines(&evidence.prompts);
-        evidence.removal_cause_periods = self.case.list_removal_cause_periods();
+        evidence.removal_cause_periods = self.case.list_removal_cause_periods(true);
+        evidence.read_error_periods = self.case.list_removal_cause_periods(false);
         evidence.trust_loss_time_s = self.case.find_trust_loss_time_s();
         for change in self.change_log.changes.borrow().iter() {
             let time_s = (change.signing_time - self.origin).as_secs_f64();
