@@ -653,6 +653,32 @@ A model that wrote none of them reviewed the changes to existing tests, checkers
 | `7fa4032`, `169d0e6`, `c14eae1` | The known issues lose P57 and P58, narrow L40 and gain P81 | Equal | Accepted. P58's fix made P81 worse: 7 late boxes of 10 instead of 1 | No |
 | `f8014da`, `d425c8d`, `91aaf10`, `a906b25`, `6986fe1` | A new field, imports, and a further stage of the memory measurement | Equal | Accepted | No |
 
+### Changes to tests and checkers after `70889d0`
+
+A model that wrote none of them reviewed the changes to existing tests, checkers and simulator models in `70889d0..0f352c5`, by reading only, so the last column rests on the diffs and the journal.
+
+| Commit | Change | Strictness | Verdict | Failing runs now pass |
+| --- | --- | --- | --- | --- |
+| `689a70a` | A block that left the trace during a disk fault fills the cache until 256 s after that fault | Weaker | **Objected** in part. A suspended block does keep its file. But only a read error suspends one, and four of the fuzzer's six kinds of fault are write errors or a full card. Blocks that those really evict count too, and can excuse any removal | Seed 74119 |
+| `ff7d1e9` | A prompt with cached blocks may take one more read for each suspension before it computes | Weaker by those reads | Accepted. The promise compares with a local cache, which discards that read too. The limit of 0.5 s is unchanged | Seed 91277 |
+| `287a7d2` | A marked text of whole blocks needs no signatures if a replaced text extends it | Weaker | Accepted. Its box never had that template. As with the existing exemption, the time of the replacement is not compared with the prompt's | Seed 20009 |
+| `8c516e4` | A new box's connections to a third member count only after its join | Weaker | Accepted. It cannot compare revocations earlier, and the time ends once it could reach the join address. P83's case moves, unchanged, to the regressions | Seed 23117 |
+| `ab46f00` | A test of damaged blocks waits 60 s instead of 30 s before its restart | Equal | Accepted. The restart must leave the engine empty, which a resumed audit prevents. The fault and the assertions are unchanged, and a new test restarts with a pending audit | That test, after `a2af318` |
+| `ec0ad75` | The tests of two disks also restore a holder, so that the second disk has a majority | Equal | Accepted. The disks still do not see each other, and `bd99794` tests the old partition, in which a refused command must change nothing. The commit does not say that one backup is taken 30 s later | Those that `bd99794` would refuse. L40's test still fails, and its original command is refused |
+| `08585a3` | P6's expected failure has 60 s after a power cut instead of 30 s after a restart, on a card that is half as fast. An ignored one adds 600 full caches | Equal | Accepted. The 30 s are promised only for new blocks, and the verification exceeds the limit by the same factor | No |
+| `74bee20`, `f3a8bc5` | P53's test must pass, and a case among 100 boxes becomes its expected failure | Stricter | Accepted. Its body is unchanged | By the fix |
+| `c06dce5` | P54 leaves the known issues. Its saved case is unchanged, but no test runs it | Equal | Accepted. Two new tests cover the fix. But it passes in one recorded run of a case that depends on timing, and nine of 58 waits for the closure still exceed 30 s, untraced | By the fix |
+| `a1d26de` | The test socket that changes its address reports its source address | Equal | Accepted. The real socket does so too, and the commit says so | No |
+| `63935d7` | The ignored test of sparse groups among 600 boxes becomes an expected failure | Weaker, but it had never passed | Accepted as a record of an open bug. Its body is unchanged. The failure is untraced, and its box was not `isolated`, so it may not be P81 | No |
+| `9c8be6a`, `ef9e9df` | P72's test leaves with its reverted fix, and returns unchanged with another | Equal | Accepted. The fix was replaced, and the limit of 740 s that it had exceeded stays | By the fix |
+| `cae2a7f` | The victim of `collusion` has no budget for audits, and its answers must be wrong until the revocation | Stricter | Accepted. The scenario could not fail before | No |
+| `fb8c64f`, `d06fd51` | A repeated path request joins the end of the queue, and the case of seven scattered boxes returns | Stricter | Accepted. They settle the objections to `47dbcc9` and `93bd427` | No |
+| `f3d9039`, `767ad8d` | P82's case moves, unchanged, to the regressions, and P82 and P83 leave the known issues | Stricter | **Objected** in form only: the move is part of the fix's commit, which does not say so | By the fix |
+| `16460bb`, `6651d55`, `e8ea743`, `a1bc2c0`, `6a589bb`, `a2cd82a`, `2bd0497`, `03f34ec` | The known issues gain P82 (twice), P83, W63, P89, P92, P95, W70 and a second test of L40 | Equal | Accepted. All are new tests. P81's fix made P95 more frequent | No |
+| `ba709bd`, `3eeee59`, `7c12d65`, `6c8605d`, `a2af318` | Imports | Equal | Accepted | No |
+
+The objection to `689a70a` is settled: the check now counts only blocks under read errors.
+
 ## Can the checker fail?
 
 A build that ignored slice digests and shared 16 tokens too many gave 13 wrong answers in 349, and 10 bad

@@ -16,3 +16,5 @@ The cost is that prompts share the CPU with it for that long. Their reads still 
 The fuzzer applies 30 s to old blocks after a restart of only some boxes, which is stricter than the promise. In seed 112266, a card that took 162 ms per read verified a block after 28 s, and it arrived after 30.5 s.
 
 **Failed attempt.** Without the batch at 40 s, the 600 boxes took 103 s. Deltas into a filter that is sized in advance were rejected on paper: a key costs about four times as many bytes in a delta as in a snapshot.
+
+Fuzz seed 121921 shows the same after one restart: on a card with 198 ms per operation and 21 % read errors, an old block arrived after 42.6 s.
