@@ -364,11 +364,26 @@ impl StoreState {
 
     pub async fn encrypt_content(&self, plaintext: &[u8]) -> io::Result<Vec<Bytes>> {
         let cipher = self.get_cipher().await?;
-        (self
-            .key_commit
-            .get_or_try_init(|| Cipher::repeat_commit(&*self.platform.disk)))
-        .await?;
+        (self.key_commit.get_or_try_init(|| self.commit_key(cipher))).await?;
         Ok(cipher.encrypt(&self.platform, plaintext))
+    }
+
+    /// A power cut during the renames can lose the key, so one that a saved block uses keeps its name.
+    async fn commit_key(&self, cipher: &Cipher) -> io::Result<()> {
+        const MAX_READ_COUNT: usize = 3;
+        let (disk, blocks) = (&*self.platform.disk, self.index.lock().list_blocks());
+        let private_blocks = blocks
+            .iter()
+            .filter(|block| block.id.scope == Scope::Private);
+        for block in private_blocks.take(MAX_READ_COUNT) {
+            let path = self.get_path(block.id);
+            let content =
+                (disk.read_with_timeout(&path, ReadPriority::Background, READ_TIMEOUT)).await;
+            if content.is_ok_and(|content| cipher.decrypt(&content).is_some()) {
+                return Ok(());
+            }
+        }
+        Cipher::repeat_commit(disk).await
     }
 
     async fn decrypt_content(&self, content: &[u8]) -> Result<Vec<u8>, ReadError> {

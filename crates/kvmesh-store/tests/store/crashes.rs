@@ -95,3 +95,22 @@ fn a_cancelled_save_still_completes() {
         assert_eq!(store.get_used_bytes(), host.count_file_bytes());
     });
 }
+
+#[test]
+fn failed_encryption_before_the_verification_keeps_the_key_of_saved_blocks() {
+    for seed in 0..100 {
+        run_simulation(async {
+            let host = Host::new(seed);
+            let blocks = host.save_blocks(2).await;
+            let store = host.open_store(CONFIG).await;
+            host.set_error_shares(0.0, 0.5);
+            let _ = store.encrypt(b"private").await;
+            host.network.kill_node(0);
+            host.disk.lose_power();
+            host.set_error_shares(0.0, 0.0);
+            let store = host.open_store(CONFIG).await;
+            store.wait_until_verified().await;
+            assert_eq!(list_announced_blocks(&store).len(), blocks.len(), "{seed}");
+        });
+    }
+}
