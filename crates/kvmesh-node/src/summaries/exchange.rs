@@ -49,6 +49,8 @@ const MAX_SHARED_ATTEMPT_INTERVAL: Duration = Duration::from_secs(7);
 const DENSE_ATTEMPT_INTERVAL: Duration = Duration::from_millis(330);
 /// Ordinary loss rarely needs more attempts than this.
 const SPARSE_ATTEMPT_COUNT: u32 = 3;
+/// Each box of a mesh of this size can afford dense attempts for all its neighbors at once.
+const MAX_SMALL_MESH_MEMBER_COUNT: usize = 25;
 /// Each box of a mesh of this size can afford dense attempts for one datagram at a time.
 const DENSE_ATTEMPT_MEMBER_COUNT: f64 = 600.0;
 /// On a box that hears its neighbors' pings, but gets no response from any member. The mesh notices
@@ -181,10 +183,13 @@ impl Requester {
         if self.transport.get_running_time() < START_PERIOD {
             return RetryStep::RetryAfter(interval.min(INITIAL_ATTEMPT_INTERVAL));
         }
-        if progress.attempt_count < SPARSE_ATTEMPT_COUNT {
+        let member_count = self.mesh.get_members().len();
+        // One-way loss of several boxes would otherwise flood the mesh.
+        let is_affordable = part_count == 1 || member_count <= MAX_SMALL_MESH_MEMBER_COUNT;
+        if progress.attempt_count < SPARSE_ATTEMPT_COUNT || !is_affordable {
             return RetryStep::RetryAfter(interval);
         }
-        let mesh_share = self.mesh.get_members().len() as f64 / DENSE_ATTEMPT_MEMBER_COUNT;
+        let mesh_share = member_count as f64 / DENSE_ATTEMPT_MEMBER_COUNT;
         let load = (f64::from(part_count) * mesh_share).max(1.0);
         RetryStep::RetryAfter(interval.min(DENSE_ATTEMPT_INTERVAL.mul_f64(load)))
     }
