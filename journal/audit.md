@@ -677,7 +677,7 @@ A model that wrote none of them reviewed the changes to existing tests, checkers
 | `16460bb`, `6651d55`, `e8ea743`, `a1bc2c0`, `6a589bb`, `a2cd82a`, `2bd0497`, `03f34ec` | The known issues gain P82 (twice), P83, W63, P89, P92, P95, W70 and a second test of L40 | Equal | Accepted. All are new tests. P81's fix made P95 more frequent | No |
 | `ba709bd`, `3eeee59`, `7c12d65`, `6c8605d`, `a2af318` | Imports | Equal | Accepted | No |
 
-The objection to `689a70a` is settled: the check now counts only blocks under read errors.
+The objection to `689a70a` is settled: the check now counts only blocks under read errors. Another model found that change, and the one that makes W70's test pass, stricter than before.
 
 ## Can the checker fail?
 

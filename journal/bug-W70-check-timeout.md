@@ -14,3 +14,6 @@ With honest boxes at 0.03 Mbps, it showed among 600 while the limit was 300 s. W
 **Cost.** A box whose link cannot carry the queries of all members in ten minutes keeps answering 503 for templates.
 
 **Tests.** The two `check_that_times_out_in_a_*_mesh_inserts_no_replaced_text` fail without the fix.
+
+A review named two risks, neither reproduced. In a mesh of two or three, a peer that responds but never delivers its records now causes 503s for as long as that lasts.
+And if many checks time out together after a power cut, all those boxes ask all members.
