@@ -18,3 +18,5 @@ In the second case, the median wait for the closure fell from 93 to 6 s, and the
 Of the other 16 saved large cases, one showed S28, and two had late signatures, which they no longer have since P82's fix.
 
 **Cost.** A joining box may download a closure twice. Its first download does not yield to congestion.
+
+**Still open.** On 45741f2 and 4a4ab92, the second case fails again: during the joins, node 0 has a neighbor's block after 38 s. It was not traced, so it may have another cause.

@@ -47,3 +47,5 @@ Starting several per pass was not tried, because it multiplies the requests for 
 
 In seed 112569, three prompts interrupted the first verifier, which signed after 58 s. A holder polls a busy verifier for twice the expected time before it asks the next, which was idle here.
 The check did not count the first among the signers, and so did not subtract its busy time. No fix was attempted.
+
+On 4a4ab92, the saved large case `seed-1027` had a wait of 148 s, and the small seeds 122564 and 129505 had 51 and 88 s. None was traced.

@@ -36,6 +36,8 @@ CASES = {
     "H21": "engine/memory_of_a_small_machine.py",
     "S28": "simulator/slow_lossy_join.case.jsonl",
     "P82": "simulator/second_unsigned_text.case.jsonl",
+    "P54": "../../crates/kvmesh-lab/tests/large_regressions/joining-boxes-resume-behind-slow-relays.case.jsonl",
+    "P97": "simulator/soak_record_files.py",
     "P43": "../../crates/kvmesh-lab/tests/large_regressions/one-relay-serves-many-slow-boxes.case.jsonl",
 }
 
