@@ -1,0 +1,81 @@
+//! Reads the records of releases 0.4.0 to 0.7.0 as entries.
+//!
+//! No box can sign the operator's records again. So the blob of an imported entry is the signed
+//! record itself, and every replica derives the same entry from it.
+
+mod templates;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kvmesh_core::identity::PublicKey;
+use kvmesh_records::Record;
+
+use crate::blob::{BlobRef, TextBlob};
+use crate::entry::{Entry, EntryBody, EntryError, Key, Value};
+
+/// What a record says about one key.
+struct ImportedValue {
+    key: Key,
+    /// `None` for a removal or a withdrawal.
+    text: Option<TextBlob>,
+    trusted_boxes: Vec<PublicKey>,
+    version: u64,
+    /// Of values with equal `version`, the one with the highest `nonce` is in effect.
+    nonce: [u8; 16],
+}
+
+/// Returns the entries that `records` stand for, and their blobs. Records of other topics are skipped.
+pub fn import_records<'a>(
+    operator: &PublicKey,
+    records: impl IntoIterator<Item = &'a Arc<Record>>,
+) -> Result<(Vec<Arc<Entry>>, Vec<Bytes>), EntryError> {
+    let (mut entries, mut blobs) = (Vec::new(), Vec::new());
+    for record in records {
+        let derived_entries = derive_entries(operator, &record.encoded)?;
+        if !derived_entries.is_empty() {
+            entries.extend(derived_entries);
+            blobs.push(record.encoded.clone());
+        }
+    }
+    Ok((entries, blobs))
+}
+
+/// Returns the entries that the records in `blob` stand for.
+pub fn derive_entries(operator: &PublicKey, blob: &[u8]) -> Result<Vec<Arc<Entry>>, EntryError> {
+    let blob_ref = BlobRef::compute(blob);
+    let import_value = |imported: ImportedValue| {
+        let body = EntryBody {
+            key: imported.key,
+            value: imported.text.map_or(Value::Removed, |text| Value::Text {
+                blob: text.compute_ref(),
+                trusted_boxes: imported.trusted_boxes,
+            }),
+            version: imported.version,
+            supersedes: Vec::new(),
+            issued_unix_ms: 0,
+            nonce: imported.nonce,
+        };
+        Entry::import(operator, &body, blob_ref)
+    };
+    let values = decode_values(operator, blob)?;
+    values.into_iter().map(import_value).collect()
+}
+
+pub(crate) fn decode_texts(operator: &PublicKey, blob: &[u8]) -> Result<Vec<TextBlob>, EntryError> {
+    let values = decode_values(operator, blob)?;
+    Ok(values.into_iter().filter_map(|value| value.text).collect())
+}
+
+fn decode_values(operator: &PublicKey, blob: &[u8]) -> Result<Vec<ImportedValue>, EntryError> {
+    let records: Vec<_> = Record::verify_all(operator, blob)
+        .collect::<Result<_, _>>()
+        .map_err(|error| EntryError::Invalid(error.to_string()))?;
+    // Otherwise anyone could derive entries with new IDs, by appending to a blob.
+    let record_bytes: usize = records.iter().map(|record| record.encoded.len()).sum();
+    Ok(match &records[..] {
+        _ if record_bytes != blob.len() => Vec::new(),
+        [record] => templates::decode_values(record),
+        _ => Vec::new(),
+    })
+}

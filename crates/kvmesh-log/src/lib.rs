@@ -1,0 +1,14 @@
+//! The replicated log: signed entries, and the rules by which replicas merge and confirm them.
+//! Nothing here performs I/O or reads a clock. `kvmesh-net` stores and replicates the entries.
+
+mod blob;
+mod entry;
+pub mod legacy;
+mod register;
+
+pub use blob::{BlobRef, MAX_BLOB_BYTES, TextBlob};
+pub use entry::{
+    Entry, EntryBody, EntryError, EntryId, Key, MAX_ENTRY_BYTES, MAX_LIST_LENGTH, NameHash,
+    SetPhase, Value, ZoneId,
+};
+pub use register::{HISTORY_LENGTH, InsertError, Insertion, Register};

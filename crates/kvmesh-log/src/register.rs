@@ -1,0 +1,242 @@
+//! A multi-value register for each key. Replicas merge by union, so no result depends on the order
+//! of insertion. See journal/register.md.
+
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::ops::RangeBounds;
+use std::sync::{Arc, OnceLock};
+
+use kvmesh_core::digest::Digest;
+use kvmesh_core::identity::NodeId;
+
+use crate::blob::BlobRef;
+use crate::entry::{Entry, EntryId, Key, MAX_LIST_LENGTH};
+
+/// Replicas keep this many earlier texts of each published template.
+pub const HISTORY_LENGTH: usize = 8;
+/// Beside the heads, an entry lists earlier entries up to this total. A replica that has missed
+/// some edits then still knows that its own head is superseded, whatever the clocks say.
+const SEEN_ID_COUNT: usize = 16;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Insertion {
+    Added {
+        /// The entries that the new one has made obsolete.
+        removed: Vec<Arc<Entry>>,
+    },
+    Duplicate,
+    /// The register has replaced the entry, and does not store it.
+    Obsolete,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InsertError {
+    #[error("the author {0:?} is not a member")]
+    UnlistedAuthor(NodeId),
+}
+
+#[derive(Clone, Default)]
+pub struct Register {
+    entries_by_id: BTreeMap<EntryId, Arc<Entry>>,
+    entries_by_key: BTreeMap<Key, KeyEntries>,
+    digest: OnceLock<Digest>,
+}
+
+#[derive(Clone, Default)]
+struct KeyEntries {
+    all: Vec<Arc<Entry>>,
+    /// The entries that no other supersedes, by descending rank.
+    heads: Vec<Arc<Entry>>,
+}
+
+impl KeyEntries {
+    fn insert(&mut self, entry: Arc<Entry>) {
+        self.heads.retain(|head| !entry.supersedes(head));
+        if !self.all.iter().any(|other| other.supersedes(&entry)) {
+            let rank = entry.get_rank();
+            let index = self.heads.partition_point(|head| head.get_rank() > rank);
+            self.heads.insert(index, entry.clone());
+        }
+        self.all.push(entry);
+    }
+}
+
+impl Register {
+    pub fn insert(&mut self, entry: Arc<Entry>) -> Result<Insertion, InsertError> {
+        if self.contains(&entry.id()) {
+            return Ok(Insertion::Duplicate);
+        }
+        self.digest.take();
+        self.entries_by_id.insert(entry.id(), entry.clone());
+        let key = entry.body().key;
+        self.entries_by_key.entry(key).or_default().insert(entry);
+        Ok(Insertion::Added {
+            removed: Vec::new(),
+        })
+    }
+
+    /// The entries that only this one superseded become heads again.
+    pub fn remove(&mut self, id: &EntryId) -> Option<Arc<Entry>> {
+        let entry = self.entries_by_id.remove(id)?;
+        self.digest.take();
+        let key = entry.body().key;
+        let previous = self.entries_by_key.remove(&key).unwrap_or_default();
+        for other in previous.all.into_iter().filter(|other| other.id() != *id) {
+            self.entries_by_key.entry(key).or_default().insert(other);
+        }
+        Some(entry)
+    }
+
+    pub fn get(&self, id: &EntryId) -> Option<&Arc<Entry>> {
+        self.entries_by_id.get(id)
+    }
+
+    pub fn contains(&self, id: &EntryId) -> bool {
+        self.entries_by_id.contains_key(id)
+    }
+
+    pub fn len(&self) -> usize {
+        self.entries_by_id.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries_by_id.is_empty()
+    }
+
+    /// Iterates in ID order.
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Entry>> {
+        self.entries_by_id.values()
+    }
+
+    /// Iterates in ID order.
+    pub fn iter_range(&self, ids: impl RangeBounds<EntryId>) -> impl Iterator<Item = &Arc<Entry>> {
+        self.entries_by_id.range(ids).map(|(_, entry)| entry)
+    }
+
+    /// Iterates in order over those of `keys` that have an entry.
+    pub fn iter_keys(&self, keys: impl RangeBounds<Key>) -> impl Iterator<Item = &Key> {
+        self.entries_by_key.range(keys).map(|(key, _)| key)
+    }
+
+    /// Equal for equal sets of entries. Unlike an XOR of IDs, no member can sign a collision.
+    pub fn digest(&self) -> Digest {
+        *self.digest.get_or_init(|| {
+            let ids: Vec<_> = self.entries_by_id.keys().map(|id| id.0).collect();
+            Digest::compute(ids.as_flattened())
+        })
+    }
+
+    /// Returns the entries of `key` in an unspecified order.
+    pub fn list_entries(&self, key: &Key) -> &[Arc<Entry>] {
+        self.entries_by_key
+            .get(key)
+            .map_or(&[], |entries| &entries.all)
+    }
+
+    /// Returns the entries of `key` that no other supersedes. The first is in effect.
+    pub fn list_heads(&self, key: &Key) -> &[Arc<Entry>] {
+        self.entries_by_key
+            .get(key)
+            .map_or(&[], |entries| &entries.heads)
+    }
+
+    pub fn get_effective(&self, key: &Key) -> Option<&Arc<Entry>> {
+        self.list_heads(key).first()
+    }
+
+    /// Whether concurrent entries have different values, and no later entry has seen them all.
+    pub fn has_conflict(&self, key: &Key) -> bool {
+        self.list_heads(key)
+            .windows(2)
+            .any(|pair| pair[0].body().value.conflicts_with(&pair[1].body().value))
+    }
+
+    /// Returns all entries of `key`, newest first: each would be in effect without those before it.
+    pub fn list_history(&self, key: &Key) -> Vec<&Arc<Entry>> {
+        let entries = self.list_entries(key);
+        let mut successor_counts: BTreeMap<_, usize> =
+            entries.iter().map(|entry| (entry.id(), 0)).collect();
+        for id in entries.iter().flat_map(|entry| &entry.body().supersedes) {
+            successor_counts.entry(*id).and_modify(|count| *count += 1);
+        }
+        // The rank alone orders imported entries.
+        let mut candidates: BinaryHeap<_> = entries
+            .iter()
+            .filter(|entry| successor_counts[&entry.id()] == 0)
+            .map(|entry| (entry.get_rank(), entry.id()))
+            .collect();
+        let mut history = Vec::with_capacity(entries.len());
+        while let Some((_, id)) = candidates.pop() {
+            let entry = &self.entries_by_id[&id];
+            history.push(entry);
+            for id in &entry.body().supersedes {
+                if let Some(count) = successor_counts.get_mut(id) {
+                    *count -= 1;
+                    if *count == 0 {
+                        candidates.push((self.entries_by_id[id].get_rank(), *id));
+                    }
+                }
+            }
+        }
+        history
+    }
+
+    /// Returns the `supersedes` of the next entry of `key`: its heads, then its latest other entries.
+    pub fn list_seen_ids(&self, key: &Key) -> Vec<EntryId> {
+        let heads = self.list_heads(key);
+        let earlier_entries = self
+            .list_history(key)
+            .into_iter()
+            .filter(|entry| !heads.contains(entry))
+            .take(SEEN_ID_COUNT.saturating_sub(heads.len()));
+        let entries = heads.iter().take(MAX_LIST_LENGTH).chain(earlier_entries);
+        entries.map(|entry| entry.id()).collect()
+    }
+
+    /// Returns the blobs that a replica fetches and keeps. It may delete any other.
+    pub fn list_required_blobs(&self) -> BTreeSet<BlobRef> {
+        self.iter_keys(..)
+            .flat_map(|key| self.list_required_blobs_of(key))
+            .collect()
+    }
+
+    /// Returns the blobs of the heads of `key`, of its imported entries, which no peer accepts
+    /// without them, and of a published template's [`HISTORY_LENGTH`] earlier texts.
+    pub fn list_required_blobs_of(&self, key: &Key) -> BTreeSet<BlobRef> {
+        let imported_entries = self
+            .list_entries(key)
+            .iter()
+            .filter(|entry| entry.is_imported());
+        let mut blobs: BTreeSet<_> = imported_entries
+            .chain(self.list_heads(key))
+            .filter_map(|entry| entry.blob())
+            .collect();
+        if matches!(key, Key::Template(_) | Key::StagedTemplate(_)) {
+            let mut texts = BTreeSet::new();
+            for entry in self.list_history(key) {
+                texts.extend(entry.body().value.get_text_ref());
+                if texts.len() > HISTORY_LENGTH + 1 {
+                    break;
+                }
+                blobs.extend(entry.blob());
+            }
+        }
+        blobs
+    }
+}
+
+/// Skips the entries that [`Register::insert`] refuses.
+impl Extend<Arc<Entry>> for Register {
+    fn extend<T: IntoIterator<Item = Arc<Entry>>>(&mut self, entries: T) {
+        for entry in entries {
+            let _ = self.insert(entry);
+        }
+    }
+}
+
+impl FromIterator<Arc<Entry>> for Register {
+    fn from_iter<T: IntoIterator<Item = Arc<Entry>>>(entries: T) -> Self {
+        let mut register = Self::default();
+        register.extend(entries);
+        register
+    }
+}
