@@ -2,6 +2,7 @@
 //! Nothing here performs I/O or reads a clock. `kvmesh-net` stores and replicates the entries.
 
 mod blob;
+pub mod currency;
 mod entry;
 pub mod legacy;
 mod register;

@@ -1,0 +1,309 @@
+//! Whether a box is current, when it reads the quorum, and how long a request waits for that.
+//!
+//! A box is current once it has merged with a read quorum, in a read that began after its last
+//! start, pause or noticed outage. Reads are numbered, so that this order needs no clock.
+//! See journal/quorum-reads.md.
+
+use std::time::{Duration, Instant};
+
+use rand::RngExt;
+use rand::rngs::StdRng;
+use serde::{Deserialize, Serialize};
+
+#[cfg(test)]
+mod tests;
+
+/// Requests wait for at most this long after a start or a pause.
+pub const START_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long any other request waits for a read. It leaves a tenth of the promised 2 s for the answer.
+pub const READ_WAIT_TIMEOUT: Duration = Duration::from_millis(1800);
+/// Under 802.11s, a radio discovers one path a second, and a read needs eight.
+const READ_TIMEOUT: Duration = Duration::from_secs(10);
+/// Without requests, the whole mesh begins about one read in this time.
+const READ_PERIOD_PER_MEMBER: Duration = Duration::from_secs(1);
+/// Between the reads for unknown names, which a client can repeat without end.
+const MIN_LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Currency {
+    Current,
+    Starting,
+    Resumed,
+    AfterOutage,
+}
+
+/// A quorum read that the caller runs for as long as [`CurrencyTracker::poll_read`] returns it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Read {
+    number: u64,
+    /// Whether requests may be waiting for it.
+    pub is_urgent: bool,
+}
+
+/// What one request waits for. A later event hides only changes that are concurrent with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Wait {
+    min_read_number: u64,
+    pub deadline: Instant,
+}
+
+enum Schedule {
+    Idle,
+    Due(Instant),
+    Running { read: Read, deadline: Instant },
+}
+
+pub struct CurrencyTracker {
+    currency: Currency,
+    /// When `currency` was last set.
+    change_time: Instant,
+    /// Of the last start or pause, until a read has covered it.
+    start_time: Option<Instant>,
+    start_timeout: Duration,
+    /// Whether reads begin without a request, and never because of one.
+    is_eager: bool,
+    member_count: usize,
+    schedule: Schedule,
+    /// Reads are numbered from 1.
+    next_read_number: u64,
+    /// Of the first read that began after the last event.
+    required_read_number: u64,
+    /// Of the last read that has succeeded, or whose waits the fallback has ended.
+    released_read_number: u64,
+    /// Whether a read has timed out since the last event.
+    has_failed_read: bool,
+    lookup_time: Option<Instant>,
+    rng: StdRng,
+}
+
+impl CurrencyTracker {
+    pub fn new(now: Instant, member_count: usize, rng: StdRng) -> Self {
+        let mut tracker = Self {
+            currency: Currency::Starting,
+            change_time: now,
+            start_time: Some(now),
+            start_timeout: START_TIMEOUT,
+            is_eager: false,
+            member_count,
+            schedule: Schedule::Idle,
+            next_read_number: 1,
+            required_read_number: 1,
+            released_read_number: 0,
+            has_failed_read: false,
+            lookup_time: None,
+            rng,
+        };
+        tracker.schedule_read(now);
+        tracker
+    }
+
+    pub fn currency(&self) -> Currency {
+        self.currency
+    }
+
+    pub fn get_current_duration(&self, now: Instant) -> Option<Duration> {
+        (self.currency == Currency::Current).then(|| now - self.change_time)
+    }
+
+    /// Whether the box is not current, although it has tried to be.
+    pub fn has_failed_read(&self) -> bool {
+        self.has_failed_read
+    }
+
+    pub fn set_member_count(&mut self, member_count: usize) {
+        self.member_count = member_count;
+    }
+
+    pub fn set_start_timeout(&mut self, start_timeout: Duration) {
+        self.start_timeout = start_timeout;
+    }
+
+    /// For a box with sharing off, whose packets must not reveal the time of a request.
+    pub fn enable_eager_reads(&mut self, now: Instant) {
+        self.is_eager = true;
+        if self.currency != Currency::Current {
+            self.schedule_read(now);
+        }
+    }
+
+    pub fn is_eager(&self) -> bool {
+        self.is_eager
+    }
+
+    pub fn record_pause(&mut self, now: Instant) {
+        self.start_time = Some(now);
+        self.record_event(Currency::Resumed, now);
+    }
+
+    /// Call once per outage, when the box notices it.
+    pub fn record_outage(&mut self, now: Instant) {
+        self.record_event(Currency::AfterOutage, now);
+    }
+
+    /// Call when a member responds after an outage.
+    pub fn record_reconnection(&mut self, now: Instant) {
+        if self.is_eager && matches!(self.schedule, Schedule::Due(_)) {
+            self.schedule = Schedule::Due(now);
+        }
+    }
+
+    fn record_event(&mut self, currency: Currency, now: Instant) {
+        self.currency = currency;
+        self.change_time = now;
+        self.required_read_number = self.next_read_number;
+        self.has_failed_read = false;
+        match self.schedule {
+            // Its requests still wait, and the new read covers them.
+            Schedule::Running { read, deadline } if read.is_urgent => {
+                self.start_read(true, deadline.max(now + READ_TIMEOUT));
+            }
+            // Frequent pauses must not postpone the read without end.
+            Schedule::Due(_) if !self.is_eager => {}
+            _ => self.schedule_read(now),
+        }
+    }
+
+    fn schedule_read(&mut self, now: Instant) {
+        let period = READ_PERIOD_PER_MEMBER * self.member_count as u32;
+        let delay = match self.is_eager {
+            true => Duration::ZERO,
+            false => period.mul_f64(self.rng.random()),
+        };
+        self.schedule = Schedule::Due(now + delay);
+    }
+
+    fn start_read(&mut self, is_urgent: bool, deadline: Instant) {
+        let number = self.next_read_number;
+        self.next_read_number += 1;
+        let read = Read { number, is_urgent };
+        self.schedule = Schedule::Running { read, deadline };
+    }
+
+    /// `None` once requests no longer wait because of the last start or pause.
+    fn get_start_deadline(&self, now: Instant) -> Option<Instant> {
+        let deadline = self.start_time? + self.start_timeout;
+        (now < deadline).then_some(deadline)
+    }
+
+    /// Returns `None` if the request need not wait.
+    pub fn begin_request(&mut self, now: Instant) -> Option<Wait> {
+        if self.released_read_number >= self.required_read_number {
+            return None;
+        }
+        let deadline = match self.get_start_deadline(now) {
+            Some(deadline) => deadline,
+            None if self.is_eager && !matches!(self.schedule, Schedule::Running { .. }) => {
+                return None;
+            }
+            // The network may have returned, or the random time of the first read has yet to come.
+            None if self.currency == Currency::AfterOutage || !self.has_failed_read => {
+                now + READ_WAIT_TIMEOUT
+            }
+            None => return None,
+        };
+        let read_deadline = deadline.max(now + READ_TIMEOUT);
+        match &mut self.schedule {
+            _ if self.is_eager => {}
+            Schedule::Running { read, deadline } if read.is_urgent => {
+                *deadline = read_deadline.max(*deadline);
+            }
+            _ => self.start_read(true, read_deadline),
+        }
+        Some(Wait {
+            min_read_number: self.required_read_number,
+            deadline,
+        })
+    }
+
+    /// For a request to a current box that lacks the name. A change can be confirmed before it has
+    /// reached every box, so this wait needs a read that begins after the request. If none may begin,
+    /// it lasts until its deadline, by which the change has spread.
+    pub fn begin_lookup(&mut self, now: Instant) -> Wait {
+        let min_read_number = self.next_read_number;
+        let is_allowed = self
+            .lookup_time
+            .is_none_or(|time| now - time >= MIN_LOOKUP_INTERVAL);
+        if is_allowed && !self.is_eager && self.currency == Currency::Current {
+            self.lookup_time = Some(now);
+            self.start_read(true, now + READ_WAIT_TIMEOUT);
+        }
+        Wait {
+            min_read_number,
+            deadline: now + READ_WAIT_TIMEOUT,
+        }
+    }
+
+    pub fn has_wait_ended(&self, wait: Wait, now: Instant) -> bool {
+        self.released_read_number >= wait.min_read_number || now >= wait.deadline
+    }
+
+    /// Returns the read that must be running now. The caller cancels any other.
+    pub fn poll_read(&mut self, now: Instant) -> Option<Read> {
+        match self.schedule {
+            Schedule::Due(time) if time <= now => {
+                let start_deadline = self.get_start_deadline(now).filter(|_| self.is_eager);
+                let deadline = start_deadline.unwrap_or(now).max(now + READ_TIMEOUT);
+                self.start_read(self.is_eager, deadline);
+            }
+            Schedule::Running { deadline, .. } if deadline <= now => self.handle_read_timeout(now),
+            _ => {}
+        }
+        match self.schedule {
+            Schedule::Running { read, .. } => Some(read),
+            _ => None,
+        }
+    }
+
+    fn handle_read_timeout(&mut self, now: Instant) {
+        if self.currency == Currency::Current {
+            self.schedule = Schedule::Idle;
+        } else {
+            self.has_failed_read = true;
+            self.schedule_read(now + READ_TIMEOUT);
+        }
+    }
+
+    /// When [`Self::poll_read`] must be called again.
+    pub fn poll_timeout(&self) -> Option<Instant> {
+        match self.schedule {
+            Schedule::Idle => None,
+            Schedule::Due(time) | Schedule::Running { deadline: time, .. } => Some(time),
+        }
+    }
+
+    /// Notes that `read` has merged with a read quorum.
+    pub fn finish_read(&mut self, read: Read, now: Instant) {
+        self.release_waits(read);
+        if read.number < self.required_read_number {
+            return;
+        }
+        if self.currency != Currency::Current {
+            self.currency = Currency::Current;
+            self.change_time = now;
+        }
+        self.start_time = None;
+        self.has_failed_read = false;
+        if !matches!(self.schedule, Schedule::Running { read: other, .. } if other.number > read.number)
+        {
+            self.schedule = Schedule::Idle;
+        }
+    }
+
+    /// Notes that three current peers have responded during `read`. The box is not current for that.
+    pub fn record_fallback(&mut self, read: Read, now: Instant) {
+        self.release_waits(read);
+        if let Schedule::Running {
+            read: running_read,
+            deadline,
+        } = &mut self.schedule
+            && *running_read == read
+        {
+            *deadline = (now + READ_TIMEOUT).min(*deadline);
+        }
+    }
+
+    fn release_waits(&mut self, read: Read) {
+        self.released_read_number = self.released_read_number.max(read.number);
+    }
+}

@@ -1,0 +1,163 @@
+use rand::SeedableRng;
+
+use super::*;
+
+const MEMBER_COUNT: usize = 600;
+
+/// Returns a function from seconds since the start to a time.
+fn start_tracker(seed: u64) -> (CurrencyTracker, impl Fn(f64) -> Instant) {
+    let start_time = Instant::now();
+    let tracker = CurrencyTracker::new(start_time, MEMBER_COUNT, StdRng::seed_from_u64(seed));
+    (tracker, move |time_s| {
+        start_time + Duration::from_secs_f64(time_s)
+    })
+}
+
+fn make_current(tracker: &mut CurrencyTracker, now: Instant) {
+    tracker.begin_request(now);
+    let read = tracker.poll_read(now).unwrap();
+    tracker.finish_read(read, now);
+    assert_eq!(tracker.currency(), Currency::Current);
+}
+
+#[test]
+fn requests_after_a_start_share_one_read_and_later_ones_do_not_wait() {
+    let (mut tracker, at) = start_tracker(1);
+    let first_wait = tracker.begin_request(at(1.0)).unwrap();
+    let read = tracker.poll_read(at(1.0)).unwrap();
+    let second_wait = tracker.begin_request(at(30.0)).unwrap();
+    assert_eq!([first_wait.deadline, second_wait.deadline], [at(60.0); 2]);
+    assert_eq!(tracker.poll_read(at(59.0)), Some(read));
+    assert!(!tracker.has_wait_ended(first_wait, at(59.0)));
+    tracker.finish_read(read, at(59.0));
+    assert!(tracker.has_wait_ended(second_wait, at(59.0)));
+    assert_eq!(tracker.begin_request(at(59.0)), None);
+    assert_eq!(tracker.poll_timeout(), None);
+    let duration = tracker.get_current_duration(at(64.0));
+    assert_eq!(duration, Some(Duration::from_secs(5)));
+}
+
+#[test]
+fn read_that_began_before_a_pause_or_an_outage_ends_only_earlier_waits() {
+    for record_event in [
+        CurrencyTracker::record_pause,
+        CurrencyTracker::record_outage,
+    ] {
+        let (mut tracker, at) = start_tracker(1);
+        let earlier_wait = tracker.begin_request(at(1.0)).unwrap();
+        let read = tracker.poll_read(at(1.0)).unwrap();
+        record_event(&mut tracker, at(1.0));
+        let later_wait = tracker.begin_request(at(1.0)).unwrap();
+        tracker.finish_read(read, at(1.0));
+        assert!(tracker.has_wait_ended(earlier_wait, at(1.0)));
+        assert!(!tracker.has_wait_ended(later_wait, at(1.0)));
+        assert_ne!(tracker.currency(), Currency::Current);
+        assert_ne!(tracker.poll_read(at(1.0)).unwrap(), read);
+    }
+}
+
+#[test]
+fn limit_counts_from_the_pause_and_later_pauses_do_not_prolong_a_request() {
+    let (mut tracker, at) = start_tracker(1);
+    make_current(&mut tracker, at(0.0));
+    tracker.record_pause(at(1000.0));
+    let wait = tracker.begin_request(at(1001.0)).unwrap();
+    tracker.record_pause(at(1050.0));
+    assert!(!tracker.has_wait_ended(wait, at(1059.0)));
+    assert!(tracker.has_wait_ended(wait, at(1060.0)));
+}
+
+#[test]
+fn outage_shortens_no_wait_after_a_start_and_later_costs_one_read_per_request() {
+    let (mut tracker, at) = start_tracker(1);
+    tracker.record_outage(at(26.0));
+    assert_eq!(tracker.begin_request(at(30.0)).unwrap().deadline, at(60.0));
+    for time_s in [100.0, 200.0] {
+        assert_eq!(tracker.poll_read(at(time_s)), None);
+        let wait = tracker.begin_request(at(time_s)).unwrap();
+        assert_eq!(wait.deadline, at(time_s) + READ_WAIT_TIMEOUT);
+        assert!(tracker.poll_read(at(time_s)).unwrap().is_urgent);
+    }
+}
+
+#[test]
+fn requests_stop_waiting_a_minute_after_a_start_without_a_quorum() {
+    let (mut tracker, at) = start_tracker(1);
+    let wait = tracker.begin_request(at(61.0)).unwrap();
+    assert_eq!(wait.deadline, at(61.0) + READ_WAIT_TIMEOUT);
+    assert_eq!(tracker.poll_read(at(71.0)), None);
+    assert!(tracker.has_failed_read());
+    assert_eq!(tracker.begin_request(at(71.0)), None);
+    let retry_time = tracker.poll_timeout().unwrap();
+    assert!(!tracker.poll_read(retry_time).unwrap().is_urgent);
+}
+
+#[test]
+fn fallback_ends_waits_until_the_next_event_without_making_the_box_current() {
+    let (mut tracker, at) = start_tracker(1);
+    let wait = tracker.begin_request(at(0.0)).unwrap();
+    let read = tracker.poll_read(at(0.0)).unwrap();
+    tracker.record_fallback(read, at(2.0));
+    assert!(tracker.has_wait_ended(wait, at(2.0)));
+    assert_eq!(tracker.begin_request(at(3.0)), None);
+    assert_eq!(tracker.currency(), Currency::Starting);
+    tracker.record_pause(at(4.0));
+    assert!(tracker.begin_request(at(4.0)).is_some());
+}
+
+#[test]
+fn boxes_without_requests_spread_their_reads_over_minutes() {
+    let mut read_counts = [0; 10];
+    for seed in 0..MEMBER_COUNT as u64 {
+        let (tracker, at) = start_tracker(seed);
+        let delay = tracker.poll_timeout().unwrap() - at(0.0);
+        read_counts[delay.as_secs() as usize / 60] += 1;
+    }
+    assert!(read_counts.iter().all(|count| (40..80).contains(count)));
+}
+
+#[test]
+fn requests_do_not_change_the_reads_of_a_box_with_sharing_off() {
+    let list_reads = |has_requests: bool| {
+        let (mut tracker, at) = start_tracker(1);
+        tracker.enable_eager_reads(at(0.0));
+        Vec::from_iter((0..300).map(|time_s| {
+            let now = at(time_s.into());
+            match time_s {
+                100 => tracker.record_outage(now),
+                155 => tracker.record_reconnection(now),
+                200 => tracker.record_pause(now),
+                _ => {}
+            }
+            if has_requests {
+                tracker.begin_request(now);
+                tracker.begin_lookup(now);
+            }
+            let read = tracker.poll_read(now);
+            if time_s == 205 {
+                tracker.finish_read(read.unwrap(), now);
+            }
+            read
+        }))
+    };
+    let reads = list_reads(false);
+    assert!([0, 59, 100, 155, 200].map(|time_s| reads[time_s].is_some()) == [true; 5]);
+    assert_eq!(reads, list_reads(true));
+}
+
+#[test]
+fn unknown_names_start_reads_at_a_limited_rate_and_leave_the_box_current() {
+    let (mut tracker, at) = start_tracker(1);
+    make_current(&mut tracker, at(0.0));
+    let first_wait = tracker.begin_lookup(at(10.0));
+    let read = tracker.poll_read(at(10.0)).unwrap();
+    let second_wait = tracker.begin_lookup(at(10.1));
+    assert_eq!(tracker.poll_read(at(10.1)), Some(read));
+    tracker.finish_read(read, at(10.2));
+    assert!(tracker.has_wait_ended(first_wait, at(10.2)));
+    assert!(!tracker.has_wait_ended(second_wait, at(10.2)));
+    tracker.begin_lookup(at(20.0));
+    assert_eq!(tracker.poll_read(at(30.0)), None);
+    let duration = tracker.get_current_duration(at(30.0));
+    assert_eq!(duration, Some(Duration::from_secs(30)));
+}
