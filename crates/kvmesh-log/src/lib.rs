@@ -2,12 +2,15 @@
 //! Nothing here performs I/O or reads a clock. `kvmesh-net` stores and replicates the entries.
 
 mod blob;
+mod change;
 pub mod currency;
 mod entry;
 pub mod legacy;
+pub mod quorum;
 mod register;
 
 pub use blob::{BlobRef, MAX_BLOB_BYTES, TextBlob};
+pub use change::Change;
 pub use entry::{
     Entry, EntryBody, EntryError, EntryId, Key, MAX_ENTRY_BYTES, MAX_LIST_LENGTH, NameHash,
     SetPhase, Value, ZoneId,

@@ -1,0 +1,131 @@
+//! Selects the members of the next set.
+
+use std::collections::BTreeSet;
+
+use kvmesh_core::identity::NodeId;
+
+use super::sizes::{MAX_SET_SIZE, compute_write_size};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Candidate {
+    pub id: NodeId,
+    /// Whether the operator has listed the box in a closure. The holder of an open invitation can
+    /// enrol any number of others.
+    pub is_confirmed: bool,
+    pub is_responsive: bool,
+}
+
+/// Returns the next set in ID order. `candidates` are all boxes that are not revoked, the preferred
+/// ones first. `current_members` are those of the active sets.
+///
+/// Responsive members stay, and responsive boxes fill the set. A silent member stays only while no
+/// box can replace it: it may just be restarting, and a smaller set tolerates fewer restored cards.
+pub fn select_members(current_members: &BTreeSet<NodeId>, candidates: &[Candidate]) -> Vec<NodeId> {
+    let is_current = |candidate: &&Candidate| current_members.contains(&candidate.id);
+    let (mut selected, silent): (Vec<&Candidate>, Vec<_>) = candidates
+        .iter()
+        .partition(|candidate| candidate.is_responsive);
+    selected.sort_by_key(|candidate| (!candidate.is_confirmed, !is_current(candidate)));
+    selected.truncate(MAX_SET_SIZE);
+    // Before the first closure, no box is more trustworthy than another.
+    if candidates.iter().any(|candidate| candidate.is_confirmed) {
+        while can_unconfirmed_block(&selected) && !selected.last().is_some_and(is_current) {
+            selected.pop();
+        }
+    }
+    let responsive_count = selected.len();
+    let current_count = candidates.iter().filter(is_current).count();
+    for candidate in silent.into_iter().filter(is_current) {
+        let set_size = selected.len() + 1;
+        if set_size <= current_count.min(MAX_SET_SIZE)
+            && compute_write_size(set_size) <= responsive_count
+        {
+            selected.push(candidate);
+        }
+    }
+    let mut members: Vec<_> = selected.iter().map(|candidate| candidate.id).collect();
+    members.sort_unstable();
+    members
+}
+
+/// Whether a write quorum of `set` needs a box of an open invitation.
+fn can_unconfirmed_block(set: &[&Candidate]) -> bool {
+    let confirmed_count = set.iter().filter(|member| member.is_confirmed).count();
+    !set.is_empty() && confirmed_count < compute_write_size(set.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use kvmesh_core::identity::PublicKey;
+
+    use super::*;
+
+    /// Selects among the boxes `0..box_count`, and returns their indexes.
+    fn select_indexes(
+        box_count: u8,
+        current: Range<u8>,
+        confirmed: Range<u8>,
+        silent: Range<u8>,
+    ) -> Vec<u8> {
+        let create_id = |index| PublicKey([index; 32]);
+        let create_candidate = |index| Candidate {
+            id: create_id(index),
+            is_confirmed: confirmed.contains(&index),
+            is_responsive: !silent.contains(&index),
+        };
+        let candidates: Vec<_> = (0..box_count).map(create_candidate).collect();
+        let members = select_members(&current.map(create_id).collect(), &candidates);
+        members.iter().map(|id| id.0[0]).collect()
+    }
+
+    #[test]
+    fn first_set_has_up_to_15_responsive_boxes() {
+        assert_eq!(select_indexes(40, 0..0, 0..0, 0..2), Vec::from_iter(2..17));
+        assert_eq!(select_indexes(4, 0..0, 0..4, 3..4), [0, 1, 2]);
+    }
+
+    #[test]
+    fn only_silent_members_of_a_full_set_are_replaced() {
+        assert_eq!(
+            select_indexes(40, 20..35, 0..40, 0..0),
+            Vec::from_iter(20..35)
+        );
+        let expected = Vec::from_iter((0..3).chain(23..35));
+        assert_eq!(select_indexes(40, 20..35, 0..40, 20..23), expected);
+    }
+
+    #[test]
+    fn silent_member_stays_without_a_replacement_but_a_revoked_one_does_not() {
+        assert_eq!(select_indexes(6, 0..6, 0..6, 4..6), Vec::from_iter(0..6));
+        assert_eq!(select_indexes(5, 0..6, 0..6, 0..0), Vec::from_iter(0..5));
+    }
+
+    #[test]
+    fn responsive_members_always_form_a_write_quorum() {
+        assert_eq!(
+            select_indexes(15, 0..15, 0..15, 4..15),
+            Vec::from_iter(0..6)
+        );
+    }
+
+    #[test]
+    fn holder_of_an_open_invitation_cannot_block_or_form_a_quorum() {
+        for confirmed_count in 1..20 {
+            let confirmed = 100..100 + confirmed_count;
+            let set = select_indexes(confirmed.end, 0..0, confirmed.clone(), 0..0);
+            let actual_count = set.iter().filter(|index| confirmed.contains(index)).count();
+            assert_eq!(actual_count, usize::from(confirmed_count).min(MAX_SET_SIZE));
+            assert!(actual_count >= compute_write_size(set.len()), "{set:?}");
+        }
+    }
+
+    #[test]
+    fn confirmed_boxes_replace_those_of_an_open_invitation() {
+        assert_eq!(
+            select_indexes(40, 0..15, 25..40, 0..0),
+            Vec::from_iter(25..40)
+        );
+    }
+}

@@ -1,0 +1,154 @@
+//! Decides when one read or write has reached its quorum.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use kvmesh_core::identity::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::sets::{ActiveSets, QuorumSet};
+use super::sizes::{MIN_COPY_COUNT, compute_read_size, compute_write_size};
+use crate::entry::EntryId;
+
+/// What the responses must establish. A response to any goal includes a merge with the peer, after
+/// whatever is stored on it, so that the caller discovers the sets that the peer knows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Goal {
+    /// The caller has every change that was confirmed before the first request.
+    Read,
+    /// Every later read sees the change.
+    Write,
+    /// Like `Write`, but all members that are not revoked also suffice: the revoked ones may be gone.
+    Revocation,
+    /// Every later write discovers the proposed set of this entry, and the caller has every earlier one.
+    Handover(EntryId),
+    /// The members of a new set have the caller's log.
+    Transfer,
+}
+
+/// What the caller knows of the mesh.
+#[derive(Clone, Debug, Default)]
+pub struct Membership {
+    /// Of the boxes that are not revoked.
+    pub box_count: usize,
+    /// Needs to list only members of the sets.
+    pub revoked_ids: BTreeSet<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("only {reached_count} of the {required_count} required {} responded", match silent_members[..] { [] => "boxes", _ => "quorum members" })]
+pub struct NoQuorum {
+    pub reached_count: usize,
+    pub required_count: usize,
+    /// Those of the set that lacks its quorum. Empty if any further box would help.
+    pub silent_members: Vec<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct QuorumTracker {
+    goal: Goal,
+    active: ActiveSets,
+    /// Whether each box that has responded is a voter. A box with a blank card is none.
+    responses: BTreeMap<NodeId, bool>,
+}
+
+impl QuorumTracker {
+    pub fn new(goal: Goal, active: ActiveSets) -> Self {
+        Self {
+            goal,
+            active,
+            responses: BTreeMap::new(),
+        }
+    }
+
+    pub fn active_sets(&self) -> &ActiveSets {
+        &self.active
+    }
+
+    /// Call before each [`Self::check_quorum`]. Returns whether the sets have changed. Then all
+    /// responses are discarded, and the caller must discard its running requests: a member may
+    /// have responded before it received the log of its predecessors.
+    pub fn update_sets(&mut self, active: ActiveSets) -> bool {
+        let has_changed = self.active != active;
+        if has_changed {
+            *self = Self::new(self.goal, active);
+        }
+        has_changed
+    }
+
+    /// The caller records itself like any other box.
+    pub fn record_response(&mut self, id: NodeId, is_voter: bool) {
+        self.responses.insert(id, is_voter);
+    }
+
+    /// Returns `None` if `id` has not responded.
+    pub fn is_voter(&self, id: &NodeId) -> Option<bool> {
+        self.responses.get(id).copied()
+    }
+
+    /// Returns each set that needs a quorum, and the size of that quorum.
+    pub fn list_required_sets(&self) -> impl Iterator<Item = (&QuorumSet, usize)> {
+        let sets = self.active.sets.iter();
+        sets.filter(|set| self.goal != Goal::Handover(set.entry_id))
+            .map(|set| match self.goal {
+                Goal::Read => (set, compute_read_size(set.members.len())),
+                _ => (set, compute_write_size(set.members.len())),
+            })
+    }
+
+    pub fn check_quorum(&self, membership: &Membership) -> Result<(), NoQuorum> {
+        for (set, required_count) in self.list_required_sets() {
+            self.check_set(set, required_count, &membership.revoked_ids)?;
+        }
+        let responders = self.responses.keys();
+        let reached_count = responders
+            .filter(|id| !membership.revoked_ids.contains(id))
+            .count();
+        let required_count = match self.goal {
+            _ if self.active.has_unknown_set => reached_count + 1,
+            Goal::Read if self.active.is_usable() => 0,
+            Goal::Read => compute_read_size(membership.box_count).min(MIN_COPY_COUNT),
+            Goal::Write | Goal::Revocation => membership.box_count.min(MIN_COPY_COUNT),
+            Goal::Handover(_) | Goal::Transfer => 0,
+        };
+        if reached_count >= required_count {
+            return Ok(());
+        }
+        Err(NoQuorum {
+            reached_count,
+            required_count,
+            silent_members: Vec::new(),
+        })
+    }
+
+    fn check_set(
+        &self,
+        set: &QuorumSet,
+        required_count: usize,
+        revoked_ids: &BTreeSet<NodeId>,
+    ) -> Result<(), NoQuorum> {
+        let (revoked, remaining): (Vec<&NodeId>, Vec<_>) =
+            set.members.iter().partition(|id| revoked_ids.contains(id));
+        let mut silent_members = set.members.clone();
+        silent_members.retain(|id| revoked_ids.contains(id) || self.is_voter(id) != Some(true));
+        let reached_count = set.members.len() - silent_members.len();
+        // Once every member has responded, a blank card can learn nothing by waiting.
+        let has_all_remaining = remaining.iter().all(|id| self.responses.contains_key(id));
+        let may_omit_revoked = match self.goal {
+            Goal::Read | Goal::Write | Goal::Transfer => revoked.is_empty(),
+            Goal::Revocation => true,
+            // Then every read quorum has a member that knows the new set.
+            Goal::Handover(_) => revoked.len() < compute_read_size(set.members.len()),
+        };
+        if reached_count >= required_count || (has_all_remaining && may_omit_revoked) {
+            return Ok(());
+        }
+        Err(NoQuorum {
+            reached_count,
+            required_count,
+            silent_members,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests;
