@@ -30,7 +30,6 @@ impl Backoff {
     pub const ADDRESS_EXCHANGE: Self = Self::from_millis(0, 30_000, 1.5);
     /// Each poll makes a peer that holds a newer version download the record again.
     pub const CONFIRMATION: Self = Self::from_millis(100, 2000, 1.5);
-    pub const TEMPLATE_QUERY: Self = Self::from_millis(250, 15_000, 1.25);
     /// The batcher keeps its queue in memory, and may have failed.
     pub const SUBMISSION: Self = Self::from_millis(120_000, 1_200_000, 2.0);
     pub const SEGMENT_READ: Self = Self::from_millis(100, 15_000, 2.0);

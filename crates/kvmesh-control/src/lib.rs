@@ -3,10 +3,9 @@
 //! See journal/control-plane.md.
 
 pub mod backoff;
-pub mod freshness;
+pub mod contact;
 pub mod links;
 pub mod peers;
-pub mod pending_edits;
 pub mod protocol;
 pub mod pull;
 pub mod push;

@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kvmesh_core::codec::{decode_versioned, encode_versioned};
-use kvmesh_core::signed_prefix::SignedPrefix;
 use kvmesh_platform::MAX_DATAGRAM_BYTES;
 use kvmesh_records::{Record, RecordId, RecordKey, Urgency};
 use serde::de::DeserializeOwned;
@@ -20,9 +19,6 @@ pub const MAX_ANNOUNCEMENT_COUNT: usize = 118;
 
 /// No record is shorter, so a request for one chunk has few IDs.
 pub const MIN_RECORD_BYTES: usize = 100;
-
-/// Announces a record that the sender does not serve to the receiver.
-pub const WITHHELD_SIZE_BYTES: u32 = 0;
 
 /// Offers a record without its content.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -79,11 +75,13 @@ pub enum Request {
         digest: u64,
         cursor: Option<RecordKey>,
     },
-    /// The response is a [`TemplateResponse`]. Boxes before 0.5.0 do not respond.
-    QueryTemplates(TemplateQuery),
-    /// Makes a box that delegated its check repeat its query now. No response.
-    TemplateCheckEnded,
-    /// Asks for a later page of a [`TemplateResponse`]. The response is a [`ListResponse`].
+    /// `digest` covers the sender's confirmed records, optionally with their earlier versions and the
+    /// member list. The response is an `Option<ListResponse>`, which is empty if the digests are
+    /// equal, and `None` while a starting receiver looks for a synced peer.
+    QueryChanges {
+        digest: u64,
+    },
+    /// Asks for a later page of that response. The response is a [`ListResponse`].
     ListTemplates {
         cursor: Option<RecordKey>,
     },
@@ -96,64 +94,6 @@ pub enum Request {
         cursor: Option<RecordId>,
     },
     Broadcast(BroadcastRequest),
-    /// Edits that the sender lacks, but can prove. No response. Boxes before 0.7.0 ignore this and the next.
-    NotifyEdits(Vec<EditNotice>),
-    /// The response is an `Option<(RecordId, ChangeProof)>`, for the first of `ids` that has a proof.
-    /// A proof contains text, so a sender that may lack a revocation gets no response.
-    ProveChange {
-        revocation_digest: u64,
-        ids: Vec<RecordId>,
-    },
-    /// The sender's check has asked all members, and only waits for silent ones. No response.
-    /// Boxes before 0.7.0 ignore it.
-    ProvisionalCheckResult,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct EditNotice {
-    pub id: RecordId,
-    /// What remains of it, so that boxes without the text cannot renew each other's notices.
-    pub lifetime_s: u8,
-}
-
-#[derive(Serialize, Deserialize)]
-pub enum ChangeProof {
-    /// A confirmed record that fits a datagram.
-    Record(Bytes),
-    /// The start of a longer published template.
-    Header(SignedPrefix),
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct TemplateQuery {
-    /// Of the sender's confirmed records, optionally with their earlier versions and the member list.
-    /// Boxes up to 0.6.0 compare and list only the published templates.
-    pub digest: u64,
-    /// The time since the sender's start or pause. An older check says nothing about what it missed.
-    pub max_age_ms: u64,
-    pub delegation: Delegation,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Delegation {
-    None,
-    /// As `Subscribe`, but an idle receiver starts a check unless it is verified.
-    Start,
-    /// Asks for [`Request::TemplateCheckEnded`], if the receiver is running a check.
-    Subscribe,
-}
-
-#[derive(Serialize, Deserialize)]
-pub struct TemplateResponse {
-    /// Whether the sender has had links for so long that pushes keep it up to date.
-    pub is_current: bool,
-    /// The sender holds the templates that the reachable boxes held this long ago.
-    pub verified_age_ms: Option<u64>,
-    /// Whether the sender is running a check.
-    pub is_checking: bool,
-    pub member_count: u32,
-    /// Empty if the digests are equal. `None` while a starting sender looks for a synced peer.
-    pub page: Option<ListResponse>,
 }
 
 #[derive(Serialize, Deserialize)]

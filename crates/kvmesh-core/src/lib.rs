@@ -19,7 +19,6 @@ pub mod layout;
 pub mod memo;
 pub mod path;
 pub mod placement;
-pub mod signed_prefix;
 pub mod template;
 pub mod trace;
 

@@ -2,6 +2,7 @@
 //! [`transport`] carries authenticated datagrams and streams, [`mesh`] keeps the member list and
 //! the replicated records, and [`neighbors`] chooses nearby members by measurement.
 
+pub mod log;
 pub mod mesh;
 pub mod neighbors;
 pub mod transport;

@@ -117,7 +117,7 @@ impl NodeState {
         let legacy_keys =
             LegacyKeys::new(&key_pair, store.list_blocks().iter().map(|block| block.id));
         if let Some(mesh) = mesh.as_ref().filter(|_| !policy.uses_peers) {
-            mesh.check_templates_eagerly();
+            mesh.currency().enable_eager_reads();
         }
         let (summary_sender, summary_changes) = mpsc::unbounded_channel();
         let recovered = CancellationToken::new();

@@ -6,14 +6,14 @@ use kvmesh_core::identity::NodeId;
 
 use crate::content::{Content, Member};
 use crate::error::MeshError;
-use crate::name_version::{NameVersion, are_concurrent_versions, get_counter};
+use crate::name_version::{NameVersion, get_counter};
 use crate::named_template::NamedTemplate;
 use crate::pending_name::PendingName;
 use crate::record::{Header, Record};
 use crate::record_set::RecordSet;
 use crate::topic::{
     MAX_NAMED_MEMBER_BYTES, MAX_NAMED_TOTAL_BYTES, NAMED_TEMPLATE_LIMITS, NAMED_TEMPLATE_SLOTS,
-    NAMED_TEMPLATE_TOPIC, RecordKey, is_named_slot,
+    NAMED_TEMPLATE_TOPIC, RecordKey,
 };
 
 /// One member's record. Members that choose the same title and text have the same name.
@@ -85,17 +85,6 @@ impl RecordSet {
     ) -> impl Iterator<Item = &Arc<Record>> {
         self.iter_named_records(signer).filter(|record| {
             record.body.is_empty() && get_counter(record.header.version) == Some(1)
-        })
-    }
-
-    /// Whether a stored record would keep one with `header` from taking effect.
-    pub fn supersedes_header(&self, header: &Header) -> bool {
-        let latest = self.get_by_key(&header.key).into_iter();
-        (latest.flat_map(|latest| self.iter_versions(latest))).any(|stored| {
-            stored.header.version > header.version
-                && (!is_named_slot(&header.key)
-                    || (stored.is_name_or_withdrawal()
-                        && !are_concurrent_versions(header.version, stored.header.version)))
         })
     }
 

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::{KeyPair, PublicKey, Signature};
-use kvmesh_core::signed_prefix::SignedPrefix;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -75,30 +74,6 @@ impl Record {
     ) -> Result<Arc<Self>, RecordError> {
         let signature = key_pair.sign(SIGNATURE_CONTEXT, &(operator, &header, &body));
         Self::verify(operator, &encode_fields(&(header, signature, body)))
-    }
-
-    /// Returns the unverified header of the record that begins with `prefix`.
-    pub fn decode_header(prefix: &[u8]) -> Option<Header> {
-        Some(
-            postcard::take_from_bytes(prefix.get(LENGTH_PREFIX_BYTES..)?)
-                .ok()?
-                .0,
-        )
-    }
-
-    /// Proves the header of a record that the operator signed. Returns `None` for a short record.
-    pub fn prove_operator_header(&self) -> Option<SignedPrefix> {
-        let ((header, signature), _): ((Header, Signature), _) =
-            postcard::take_from_bytes(&self.encoded[LENGTH_PREFIX_BYTES..]).ok()?;
-        let value = (header.key.signer, header, &self.body);
-        SignedPrefix::new(SIGNATURE_CONTEXT, &value, signature)
-    }
-
-    /// Returns the header in `proof`, if `operator` has signed a record with it.
-    pub fn verify_operator_header(operator: &PublicKey, proof: &SignedPrefix) -> Option<Header> {
-        let ((_, header), _): ((PublicKey, Header), _) =
-            postcard::take_from_bytes(proof.verify(operator, SIGNATURE_CONTEXT)?).ok()?;
-        Some(header)
     }
 
     /// Verifies each record of a concatenation.

@@ -12,6 +12,7 @@ use futures::stream::FuturesUnordered;
 use kvmesh_control::links::iter_successors;
 use kvmesh_control::protocol::ListResponse;
 use kvmesh_core::identity::NodeId;
+use kvmesh_log::currency::CurrencyTracker;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -36,9 +37,6 @@ const MAX_SPARSE_GROUP_SIZE: usize = 32;
 /// Between the requests to two peers, while none responds.
 const QUERY_INTERVAL: Duration = Duration::from_secs(1);
 const ISOLATED_QUERY_INTERVAL: Duration = Duration::from_secs(2);
-/// A check can queue more on a slow link than a single attempt waits for. A repeated query of a
-/// member that this box hears accepts a late response, which keeps the box from counting as isolated.
-const QUERIES_PER_REPEATED_QUERY: usize = 6;
 /// After this many successors, the interval shrinks, so that 180 take 18 s and 600 take 40 s.
 const SLOW_SUCCESSOR_COUNT: u32 = 3;
 const MIN_QUERY_INTERVAL: Duration = Duration::from_millis(50);
@@ -59,7 +57,9 @@ struct Comparison {
 impl State {
     /// Notes that `peer` has responded, and shares its records.
     pub(super) fn record_response(&mut self, peer: NodeId) {
-        if self.freshness.record_contact(peer) {
+        if self.contact.record_response(peer, Instant::now()) {
+            self.currency
+                .update_tracker(CurrencyTracker::record_reconnection);
             // The peers have given up on their links, and push nothing over them.
             self.sync_all_links();
         }
@@ -86,7 +86,7 @@ impl State {
             (!is_nearby, !is_nearby && !table.links.contains_key(peer))
         });
         // Third, because all neighbors may be off. An earlier position would exclude the others.
-        let last_index = (peers.iter()).position(|id| Some(*id) == self.freshness.contact_peer);
+        let last_index = (peers.iter()).position(|id| Some(*id) == self.contact.contact_peer);
         if let Some(index @ 2..) = last_index {
             peers[2..=index].rotate_right(1);
         }
@@ -97,19 +97,36 @@ impl State {
 impl Mesh {
     /// The requests since the start that this box sends even in an idle mesh, and their responses.
     pub fn count_periodic_packets(&self) -> u64 {
-        self.lock_state().freshness.periodic_packet_count
+        self.lock_state().contact.periodic_packet_count
+    }
+
+    /// Whether this box has reached none of the other members for a minute.
+    pub fn is_isolated(&self) -> bool {
+        let state = self.lock_state();
+        state.contact.has_isolation_timed_out(Instant::now()) && state.records.members().len() > 1
+    }
+
+    /// Replaces that minute, and the one for which requests wait after a start, for tests.
+    pub fn set_isolation_timeout(&self, timeout: Duration) {
+        self.lock_state().contact.isolation_timeout = timeout;
+        self.currency()
+            .update_tracker(|tracker, _| tracker.set_start_timeout(timeout));
+    }
+
+    pub(super) fn has_heard_member_since(&self, time: Instant) -> bool {
+        !self.transport().peers().list_senders_since(time).is_empty()
     }
 
     pub(super) async fn compare_with_neighbors(self) {
-        let wakeup = self.lock_state().freshness.isolation_wakeup.clone();
+        let wakeup = self.lock_state().contact.isolation_wakeup.clone();
         loop {
             let share = self.lock_state().rng.random_range(0.95..1.0);
             let get_deadline = || {
-                let freshness = &self.lock_state().freshness;
+                let contact = &self.lock_state().contact;
                 let delay =
-                    MAX_COMPARISON_DELAY.min(freshness.equal_query_time - freshness.contact_time);
-                let deadline = freshness.contact_time + delay + COMPARISON_INTERVAL.mul_f64(share);
-                (!freshness.is_isolated && Instant::now() < deadline).then_some(deadline)
+                    MAX_COMPARISON_DELAY.min(contact.equal_query_time - contact.contact_time);
+                let deadline = contact.contact_time + delay + COMPARISON_INTERVAL.mul_f64(share);
+                (!contact.is_isolated && Instant::now() < deadline).then_some(deadline)
             };
             while let Some(deadline) = get_deadline() {
                 let _ = timeout_at(deadline, wakeup.notified()).await;
@@ -129,8 +146,7 @@ impl Mesh {
         // A join or a repair can delay the first request.
         let earliest_time =
             start_time + RESPONSE_TIMEOUT - COMPARISON_INTERVAL - MAX_COMPARISON_DELAY;
-        let deadline =
-            earliest_time.max(self.lock_state().freshness.contact_time + RESPONSE_TIMEOUT);
+        let deadline = earliest_time.max(self.lock_state().contact.contact_time + RESPONSE_TIMEOUT);
         let mut queries = FuturesUnordered::new();
         for (index, mut peer) in candidates.iter().copied().cycle().enumerate() {
             let is_silent = !self.has_heard_member_since(start_time);
@@ -142,29 +158,26 @@ impl Mesh {
             }
             let interval = {
                 let state = &mut *self.lock_state();
-                if state.freshness.contact_time > start_time {
+                if state.contact.contact_time > start_time {
                     break;
                 }
-                state.freshness.has_unanswered_query |= index > 0;
+                state.contact.has_unanswered_query |= index > 0;
                 let is_overdue = Instant::now() >= deadline;
-                if is_overdue || (is_silent && start_time.elapsed() >= SILENCE_TIMEOUT) {
-                    state.freshness.record_isolation();
+                let has_outage =
+                    is_overdue || (is_silent && start_time.elapsed() >= SILENCE_TIMEOUT);
+                if has_outage && state.contact.record_isolation() {
+                    state
+                        .currency
+                        .update_tracker(CurrencyTracker::record_outage);
                 }
                 if is_overdue && index >= candidates.len() {
                     break;
                 }
                 // Until the first sync, the search for peers keeps asking the silent members.
-                if state.has_synced || !state.freshness.has_isolation_timed_out() {
+                if state.has_synced || !state.contact.has_isolation_timed_out(Instant::now()) {
                     queries.push(self.query_digest(peer, RetryPolicy::PROBE));
                 }
-                if state.freshness.running_check.is_some()
-                    && (index + 1).is_multiple_of(QUERIES_PER_REPEATED_QUERY)
-                {
-                    let senders = state.link_table.peers.list_senders_since(start_time);
-                    let sender = senders.choose(&mut state.rng);
-                    queries.extend(sender.map(|id| self.query_digest(*id, RetryPolicy::NORMAL)));
-                }
-                if state.freshness.is_isolated {
+                if state.contact.is_isolated {
                     let senders =
                         (state.link_table.peers).list_recent_senders(ISOLATED_QUERY_INTERVAL);
                     let sender = senders.choose(&mut state.rng).filter(|id| **id != peer);
@@ -193,7 +206,7 @@ impl Mesh {
             sleep(interval.saturating_sub(std::mem::take(&mut long_pass_duration))).await;
             if self.transport().had_channel_outage(RING_INTERVAL) {
                 // That explains the unanswered queries, which all boxes may have had.
-                self.lock_state().freshness.has_unanswered_query = false;
+                self.lock_state().contact.has_unanswered_query = false;
                 continue;
             }
             let successors = {
@@ -202,7 +215,7 @@ impl Mesh {
                 let member_count = state.records.members().len();
                 let link = (successors.first()).and_then(|id| state.link_table.links.get(id));
                 let has_failure = request_count > 1
-                    || state.freshness.has_unanswered_query
+                    || state.contact.has_unanswered_query
                     || link.is_some_and(|link| !link.is_up());
                 let period = RING_PERIOD_PER_MEMBER * member_count as u32;
                 let is_due = has_failure
@@ -216,11 +229,12 @@ impl Mesh {
                     || request_count as usize * MAX_SPARSE_GROUP_SIZE >= member_count
                     || digest != state.records.compute_confirmed_digest();
                 // Before its first sync and in a long isolation, a box asks all members anyway.
-                let is_searching = !state.has_synced || state.freshness.has_isolation_timed_out();
+                let is_searching =
+                    !state.has_synced || state.contact.has_isolation_timed_out(Instant::now());
                 if !is_due || !is_affordable || is_searching {
                     continue;
                 }
-                state.freshness.has_unanswered_query = false;
+                state.contact.has_unanswered_query = false;
                 digest = state.records.compute_confirmed_digest();
                 successors
             };
@@ -268,22 +282,18 @@ impl Mesh {
 
     async fn query_digest(&self, peer: NodeId, policy: RetryPolicy) -> Option<Comparison> {
         let is_busy = self.is_catching_up() || self.is_downloading();
-        let (digest, was_heard) = {
+        let digest = {
             let state = &mut *self.lock_state();
-            state.freshness.periodic_packet_count += 1;
+            state.contact.periodic_packet_count += 1;
             // While membership records arrive, the lists differ without any being lost.
-            let digest = Some(state.compute_extended_digest())
-                .filter(|digest| !is_busy && *digest == state.freshness.compared_digest)
-                .unwrap_or(state.records.compute_confirmed_digest());
-            let status = state.link_table.peers.get_status(&peer);
-            (digest, status.was_heard_within(ISOLATED_QUERY_INTERVAL))
+            Some(state.compute_extended_digest())
+                .filter(|digest| !is_busy && *digest == state.contact.compared_digest)
+                .unwrap_or(state.records.compute_confirmed_digest())
         };
         let policy = policy.with_urgency(true);
         let page = self.query_changes(peer, digest, policy).await;
         if page.is_some() {
-            self.lock_state().freshness.periodic_packet_count += 1;
-        } else if was_heard {
-            self.lock_state().freshness.unresponsive_sender_time = Some(Instant::now());
+            self.lock_state().contact.periodic_packet_count += 1;
         }
         page.map(|page| Comparison { peer, digest, page })
     }
@@ -303,12 +313,9 @@ impl Mesh {
             Some(())
         };
         // Downloads continue afterwards. A slow peer must not prevent comparisons with others.
-        let result = timeout(COMPARISON_INTERVAL, repair).await;
+        let _ = timeout(COMPARISON_INTERVAL, repair).await;
         let state = &mut *self.lock_state();
-        state.freshness.compared_digest = state.compute_extended_digest();
-        if result == Ok(Some(())) && state.has_synced && !state.freshness.is_isolated {
-            (state.freshness.first_sync_time).get_or_insert_with(Instant::now);
-        }
+        state.contact.compared_digest = state.compute_extended_digest();
     }
 }
 

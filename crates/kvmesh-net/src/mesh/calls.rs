@@ -153,7 +153,7 @@ impl Mesh {
         // Their small packets would make a distant peer look like a fast link.
         if !matches!(
             request,
-            Request::ListRevocations { .. } | Request::QueryTemplates(_)
+            Request::ListRevocations { .. } | Request::QueryChanges { .. }
         ) {
             (transport.peers()).record_round_trip(&peer, response.round_trip_time);
         }

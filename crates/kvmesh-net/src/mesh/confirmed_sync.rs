@@ -2,24 +2,17 @@
 //! their advertisements differ.
 
 use std::collections::BTreeSet;
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
-use kvmesh_control::protocol::{
-    Delegation, ListResponse, Request, TemplateQuery, TemplateResponse, WITHHELD_SIZE_BYTES,
-};
+use kvmesh_control::protocol::{ListResponse, Request};
 use kvmesh_control::push::create_announcement_pushes;
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{Record, RecordId, RecordKey, Topic};
-use tokio::time::timeout;
+use tokio::time::Instant;
 
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
 use super::state::State;
-
-/// From then on, requests wait for the records that a comparison found.
-pub(super) const LATE_DOWNLOAD_TIME: Duration = Duration::from_secs(10);
 
 impl State {
     /// Covers the confirmed records, their earlier versions and the member list.
@@ -61,15 +54,6 @@ impl State {
         )
     }
 
-    /// Tells a check that the digests are equal. An empty page may also come from a box up to 0.6.0.
-    pub(super) fn list_own_record(&self) -> ListResponse {
-        ListResponse::create_page(
-            self.records
-                .get_membership_record(self.local_id)
-                .into_iter(),
-        )
-    }
-
     /// Whether a listing of `peer` that begins with `first_id` evidently covers all confirmed records.
     /// Boxes up to 0.6.0 list neither revocations nor named templates.
     pub(super) fn lists_all_changes(&self, peer: NodeId, first_id: Option<RecordId>) -> bool {
@@ -90,27 +74,34 @@ impl Mesh {
             self.sync_with_peer(peer, policy).await?;
             return Some(ListResponse::default());
         }
-        let request = Request::QueryTemplates(TemplateQuery {
-            digest,
-            max_age_ms: 0,
-            delegation: Delegation::None,
-        });
-        let response: TemplateResponse = self.call_peer(peer, &request, policy).await?;
-        let page = response.page?;
+        let request = Request::QueryChanges { digest };
+        let page: Option<ListResponse> = self.call_peer(peer, &request, policy).await?;
+        let page = page?;
         self.lock_state().record_response(peer);
         Some(page)
     }
 
-    /// Whether `page` or a later one of a withheld listing shows a change that this box lacks.
-    async fn lacks_withheld_change(&self, peer: NodeId, mut page: ListResponse) -> Option<bool> {
-        while !self.lock_state().lacks_withheld_template(&page) {
-            let cursor @ Some(_) = page.next_cursor else {
-                return Some(false);
-            };
-            let request = Request::ListTemplates { cursor };
-            page = self.call_peer(peer, &request, RetryPolicy::NORMAL).await?;
+    /// Answers [`Request::QueryChanges`].
+    pub(super) fn answer_change_query(&self, peer: NodeId, digest: u64) -> Option<ListResponse> {
+        let observed_address = self.transport().get_peer_address(&peer);
+        let state = &mut *self.lock_state();
+        let mut is_equal = digest == state.records.compute_confirmed_digest();
+        if !is_equal && digest == state.compute_extended_digest() {
+            // A difference makes `peer` sync, from which it learns its new address.
+            let member = state.records.members().get(&peer);
+            let listed_ip = member.map(|member| member.address.ip());
+            is_equal = listed_ip == observed_address.map(|address| address.ip());
+            state.contact.equal_query_time = Instant::now();
         }
-        Some(true)
+        if !state.may_serve_records(&peer) {
+            // An empty page still shows `peer` that it is not cut off.
+            let is_overdue = state.reconciler.gate.is_overdue(Instant::now());
+            return is_overdue.then(ListResponse::default);
+        }
+        Some(match is_equal {
+            true => ListResponse::default(),
+            false => state.list_changes(),
+        })
     }
 
     /// Downloads the records of `page` and of the later pages, and offers `peer` those that it lacks.
@@ -124,32 +115,9 @@ impl Mesh {
             self.exchange_revocations(peer, RetryPolicy::NORMAL).await?;
         }
         let create_request = |cursor| Request::ListTemplates { cursor };
-        let (announcements, has_more_pages) =
-            (page.announcements.clone(), page.next_cursor.is_some());
-        if self.lock_state().lacks_withheld_template(&page)
-            || (has_more_pages
-                && (announcements.iter()).any(|item| item.size_bytes == WITHHELD_SIZE_BYTES))
-        {
-            // A check reads the pages that fail here.
-            let result = timeout(LATE_DOWNLOAD_TIME, self.lacks_withheld_change(peer, page)).await;
-            if result != Ok(Some(false)) {
-                self.lock_state().freshness.record_late_download(peer);
-            }
-            return None;
-        }
-        let may_lack_change = || {
-            has_more_pages
-                || (announcements.iter()).any(|item| self.lock_state().lacks_change(peer, item.id))
-        };
-        let mut download = pin!(self.download_listing(peer, page, is_complete, create_request));
-        let result = timeout(LATE_DOWNLOAD_TIME, &mut download).await;
-        if !matches!(result, Ok(Some(_))) && may_lack_change() {
-            self.lock_state().freshness.record_late_download(peer);
-        }
-        let peer_ids = match result {
-            Ok(ids) => ids?,
-            Err(_) => download.await?,
-        };
+        let peer_ids = self
+            .download_listing(peer, page, is_complete, create_request)
+            .await?;
         let requests: Vec<_> = {
             let state = self.lock_state();
             let records: Vec<_> = (state.iter_offered_changes(None))

@@ -5,18 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use kvmesh_control::freshness::CONVERGENCE_PERIOD;
-use kvmesh_control::pending_edits::EDIT_LIFETIME;
 use kvmesh_control::protocol::{Announcement, MAX_CHUNK_BYTES, Request};
 use kvmesh_control::pull::PullGroup;
 use kvmesh_core::identity::NodeId;
-use kvmesh_records::{ClosureCandidates, MAX_RECORD_BYTES, Record, RecordId};
+use kvmesh_records::{ClosureCandidates, MAX_RECORD_BYTES};
 use tokio::time::Instant;
 
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
-use super::state::State;
-use super::sync::DOWNLOAD_POLL_INTERVAL;
 
 /// Chunks of one record in flight. A 7 KB record takes one round trip.
 const NEARBY_WINDOW_SIZE: usize = 6;
@@ -30,28 +26,6 @@ const MAX_CHUNK_CALL_COUNT: usize = 4;
 const LOSSY_CALL_DURATION: Duration = Duration::from_secs(2);
 /// The silence of a peer that was heard within this time counts as loss.
 const RUNNING_PEER_PERIOD: Duration = Duration::from_secs(30);
-const MAX_OBSOLETE_RECORD_COUNT: usize = 4096;
-
-impl State {
-    /// Whether requests must wait for the record `id`, which `peer` has listed.
-    pub(super) fn lacks_change(&self, peer: NodeId, id: RecordId) -> bool {
-        self.needs_record(&id) && !self.freshness.obsolete_records.contains(&(peer, id))
-    }
-
-    /// The header in `prefix` is unverified, so it counts only for `peer`.
-    fn mark_if_obsolete(&mut self, peer: NodeId, id: RecordId, prefix: &[u8]) {
-        if let Some(header) = Record::decode_header(prefix)
-            && !header.key.topic.is_revocation_topic()
-            && self.records.supersedes_header(&header)
-        {
-            let records = &mut self.freshness.obsolete_records;
-            if records.len() == MAX_OBSOLETE_RECORD_COUNT {
-                records.clear();
-            }
-            records.insert((peer, id));
-        }
-    }
-}
 
 impl Mesh {
     pub(super) fn is_peer_running(&self, peer: &NodeId) -> bool {
@@ -71,7 +45,6 @@ impl Mesh {
             }
         }
         drop(guard);
-        self.watch_announcements(peer, announcements);
         self.start_downloads();
     }
 
@@ -131,7 +104,7 @@ impl Mesh {
         }
     }
 
-    /// Downloads a record that a resident waits for, ahead of the queue and despite congestion.
+    /// Downloads a record that has a deadline, ahead of the queue and despite congestion.
     pub(super) async fn download_urgently(
         &self,
         peer: NodeId,
@@ -147,11 +120,11 @@ impl Mesh {
 
     async fn download_group(&self, peer: NodeId, group: &PullGroup) -> Option<()> {
         let chunk_count = group.size_bytes.div_ceil(MAX_CHUNK_BYTES);
-        // Large records that follow a publication are probably further ones, which have a deadline.
-        let publication_time = self.lock_state().freshness.publication_time;
         let is_expedited = chunk_count > 1
-            && ((self.lock_state().expedited_limiter).try_spend((), chunk_count as f64)
-                || publication_time.is_some_and(|time| time.elapsed() < CONVERGENCE_PERIOD));
+            && self
+                .lock_state()
+                .expedited_limiter
+                .try_spend((), chunk_count as f64);
         let policy = if is_expedited {
             RetryPolicy::EXPEDITED
         } else {
@@ -179,9 +152,6 @@ impl Mesh {
                     policy.is_urgent
                         || (group.ids.iter()).any(|id| self.lock_state().pull_queue.is_urgent(id))
                 };
-                while !is_urgent() && self.lock_state().freshness.is_download_progressing() {
-                    tokio::time::sleep(DOWNLOAD_POLL_INTERVAL).await;
-                }
                 for _ in 0..MAX_CHUNK_CALL_COUNT {
                     let is_persistent = is_lossy.load(Ordering::Relaxed)
                         && !self.transport().was_recently_congested();
@@ -231,13 +201,9 @@ impl Mesh {
         while let Some(chunk) = responses.next().await {
             encoded.extend_from_slice(&chunk?);
             let mut state = self.lock_state();
-            (state.freshness.pending_edits)
-                .extend_lifetime(group.ids[0], Instant::now() + EDIT_LIFETIME);
-            if encoded.len() < group.size_bytes {
-                state.mark_if_obsolete(peer, group.ids[0], &encoded);
-            }
             if policy.is_urgent {
-                state.freshness.record_chunk();
+                state.urgent_chunk_times[0] = Some(Instant::now());
+                state.urgent_chunk_times.rotate_left(1);
             }
             let is_missing =
                 |id| state.pull_queue.contains(id) || (policy.is_urgent && state.needs_record(id));

@@ -93,7 +93,8 @@ impl Mesh {
         let mut state = self.lock_state();
         state.sync_all_links();
         state.reconcile(Message::LinksLost);
-        state.freshness.record_resumption();
+        state.contact.record_resumption(Instant::now());
+        state.currency.record_resumption();
     }
 
     fn start_action(&self, action: Action) {

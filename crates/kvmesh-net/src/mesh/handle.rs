@@ -17,6 +17,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc;
 
 use super::state::{MeshChange, State};
+use crate::log::CurrencyMonitor;
 use crate::transport::Transport;
 
 /// After a power cut, the syncs of this many boxes saturate the channel that the summaries need.
@@ -56,6 +57,10 @@ impl Mesh {
 
     pub fn transport(&self) -> &Transport {
         &self.inner.transport
+    }
+
+    pub fn currency(&self) -> CurrencyMonitor {
+        self.lock_state().currency.clone()
     }
 
     pub fn local_id(&self) -> NodeId {

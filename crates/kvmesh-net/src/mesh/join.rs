@@ -21,7 +21,6 @@ use super::handle::Mesh;
 use super::join_schedule::JoinSchedule;
 use super::state::State;
 use super::sync::DOWNLOAD_POLL_INTERVAL;
-use super::template_download::TemplateDownloader;
 use crate::transport::{Identification, PathLoad};
 
 /// How long a join may take before its address is identified again.
@@ -97,7 +96,7 @@ impl Mesh {
             let is_overdue = is_unconnected && {
                 let state = self.lock_state();
                 state.reconciler.gate.start_time.elapsed() > FIRST_LINK_TIMEOUT
-                    || state.freshness.is_isolated
+                    || state.contact.is_isolated
             };
             let delay = if !is_overdue && !self.may_be_first_box() && !self.has_lost_links() {
                 (failure_count, schedule) = (0, None);
@@ -149,12 +148,6 @@ impl Mesh {
     fn may_be_first_box(&self) -> bool {
         let is_at_join_address = !self.inner.own_join_addresses.lock().is_empty();
         is_at_join_address && self.lock_state().reconciler.gate.is_join_pending
-    }
-
-    /// Whether a join address may be that of another box.
-    pub(super) fn has_other_join_address(&self) -> bool {
-        let own_addresses = self.inner.own_join_addresses.lock();
-        (self.inner.join_addresses.iter()).any(|address| !own_addresses.contains(address))
     }
 
     fn start_new_mesh(&self) {
@@ -227,10 +220,10 @@ impl Mesh {
         result
     }
 
-    /// Downloads the confirmed records and then the others over a lossy path, as long as no other
+    /// Downloads the records over a lossy path, as long as no other
     /// member has delivered them and the channel is idle.
     async fn sync_with_copies(&self, address: SocketAddr, identification: Identification) {
-        let (peer, policy) = (identification.id, RetryPolicy::PERSISTENT);
+        let peer = identification.id;
         let download_records = async {
             sleep(LOSSY_SYNC_DELAY).await;
             // A member with a better path is delivering them.
@@ -240,16 +233,8 @@ impl Mesh {
             let _repetition = self
                 .transport()
                 .repeat_packets(address, identification.copy_count);
-            let downloader = TemplateDownloader::new(policy);
             loop {
-                let digest = self.lock_state().records.compute_confirmed_digest();
-                if let Some(page) = self
-                    .query_changes(peer, !digest, RetryPolicy::REPEATED)
-                    .await
-                    && downloader.download_pages(self, peer, page).await.is_some()
-                {
-                    self.sync_with_peer(peer, RetryPolicy::REPEATED).await;
-                }
+                self.sync_with_peer(peer, RetryPolicy::REPEATED).await;
                 if !self.is_peer_running(&peer) {
                     return;
                 }

@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use kvmesh_control::backoff::Backoff;
-use kvmesh_control::freshness::POLL_INTERVAL;
 use kvmesh_control::links::iter_successors;
 use kvmesh_control::reconcile::MAX_SMALL_MESH_MEMBER_COUNT;
 use kvmesh_core::identity::NodeId;
@@ -15,6 +14,7 @@ use tokio::time::sleep;
 
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
+use super::sync::DOWNLOAD_POLL_INTERVAL;
 use crate::transport::IdentifySchedule;
 
 /// A listed box can be replaced at its address, so the mesh as a whole asks again this often.
@@ -72,7 +72,7 @@ impl Mesh {
 
     /// Waits while this box may be the blank successor of the box at a join address, which the
     /// building has yet to find.
-    pub(super) async fn wait_for_first_merge(&self, is_present: impl Fn() -> bool) {
+    pub async fn wait_for_first_merge(&self, is_present: impl Fn() -> bool) {
         let is_unsynced = || {
             let state = self.lock_state();
             !state.has_synced && state.reconciler.gate.start_time.elapsed() < FIRST_MERGE_TIMEOUT
@@ -83,7 +83,7 @@ impl Mesh {
             return;
         }
         while is_unsynced() && !is_present() {
-            sleep(POLL_INTERVAL).await;
+            sleep(DOWNLOAD_POLL_INTERVAL).await;
         }
     }
 
@@ -114,13 +114,13 @@ impl Mesh {
             let count = state.refusal_counts.entry(address).or_default();
             *count = MAX_REFUSAL_COUNT.min(count.saturating_add_signed(difference));
         };
-        self.lock_state().freshness.periodic_packet_count += 1;
+        self.lock_state().contact.periodic_packet_count += 1;
         let identify = self.transport().identify_on_schedule(address, SCHEDULE);
         let Some(peer) = identify.await.map(|identification| identification.id) else {
             add_refusals(-1);
             return None;
         };
-        self.lock_state().freshness.periodic_packet_count += 1;
+        self.lock_state().contact.periodic_packet_count += 1;
         // Over IPv6, a dual-stack `peer` would be told that address, and list it instead.
         if address.is_ipv6()
             && (self.get_member(&peer)).is_some_and(|member| member.address.is_ipv4())

@@ -3,6 +3,7 @@
 //! One replicated set carries the member list, the operator's records and the members' own. New
 //! records are pushed over a few links per box, and digest comparisons repair what pushes miss.
 
+mod address_search;
 mod administration;
 mod anti_entropy;
 mod broadcast;
@@ -11,12 +12,10 @@ mod confirmed_sync;
 mod directory;
 mod download;
 mod driver;
-mod edit_notices;
 mod first_sync;
 mod handle;
 mod join;
 mod join_schedule;
-mod member_search;
 mod merge;
 mod named_templates;
 mod persistence;
@@ -26,11 +25,8 @@ mod start;
 mod state;
 mod superseded_sync;
 mod sync;
-mod template_check;
-mod template_download;
 #[cfg(test)]
 mod tests;
-mod withheld_listing;
 
 pub use handle::Mesh;
 pub use kvmesh_records::{

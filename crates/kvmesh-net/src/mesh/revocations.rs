@@ -165,7 +165,7 @@ impl Mesh {
         loop {
             let start_time = Instant::now();
             sleep(STALL_PERIOD).await;
-            if self.lock_state().freshness.chunk_times[0] < Some(start_time) {
+            if self.lock_state().urgent_chunk_times[0] < Some(start_time) {
                 return;
             }
         }

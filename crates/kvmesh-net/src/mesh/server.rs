@@ -12,7 +12,6 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_records::{Record, RecordId, RecordSet, Topic, is_in_buckets};
 use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 
 use super::handle::Mesh;
 use crate::transport::Datagram;
@@ -45,12 +44,7 @@ impl Mesh {
             // A box that has not caught up sends these requests, and would refuse a sync.
             if !matches!(
                 request,
-                Request::ListRevocations { .. }
-                    | Request::QueryTemplates(_)
-                    | Request::TemplateCheckEnded
-                    | Request::ProvisionalCheckResult
-                    | Request::NotifyEdits(_)
-                    | Request::ProveChange { .. }
+                Request::ListRevocations { .. } | Request::QueryChanges { .. }
             ) {
                 self.lock_state().sync_if_recovered(&peer);
             }
@@ -69,22 +63,13 @@ impl Mesh {
             key.topic.is_revocation_topic()
                 || (key.topic, key.signer) == (Topic::Membership, state.local_id)
         };
-        if let Request::ProveChange {
-            revocation_digest, ..
-        } = request
-            && state.records.has_revocations()
-            && *revocation_digest != state.records.compute_revocation_digest()
-        {
-            return true;
-        }
         !state.may_serve_records(&peer)
             && match request {
                 Request::Compare { .. }
-                | Request::ProveChange { .. }
                 | Request::List { .. }
                 | Request::CompareSuperseded
-                | Request::ListSuperseded { .. } => true,
-                Request::ListTemplates { .. } => !state.reconciler.gate.is_overdue(Instant::now()),
+                | Request::ListSuperseded { .. }
+                | Request::ListTemplates { .. } => true,
                 Request::Pull { ids, .. } => {
                     !(ids.iter().filter_map(|id| state.records.get_by_id(id))).all(is_public)
                 }
@@ -188,32 +173,14 @@ impl Mesh {
             Request::ListRevocations { digest, cursor } => {
                 encode_message(&self.lock_state().list_revocations(&peer, digest, cursor))
             }
-            Request::TemplateCheckEnded => {
-                self.lock_state().freshness.finished_peers.insert(peer);
-                encode_message(&())
-            }
-            Request::ProvisionalCheckResult => {
-                self.lock_state().freshness.provisional_peers.insert(peer);
-                encode_message(&())
-            }
-            Request::NotifyEdits(notices) => {
-                self.receive_edit_notices(peer, &notices);
-                encode_message(&())
-            }
-            Request::ProveChange { ids, .. } => {
-                encode_message(&self.lock_state().prove_change(&ids))
-            }
-            Request::QueryTemplates(query) => {
-                self.send_edit_notices(peer);
-                encode_message(&self.answer_template_query(peer, query))
+            Request::QueryChanges { digest } => {
+                encode_message(&self.answer_change_query(peer, digest))
             }
             Request::ListTemplates { cursor } => {
                 let state = self.lock_state();
-                encode_message(&if state.may_serve_records(&peer) {
-                    ListResponse::create_page(state.iter_offered_changes(cursor))
-                } else {
-                    state.list_withheld_templates(cursor)
-                })
+                encode_message(&ListResponse::create_page(
+                    state.iter_offered_changes(cursor),
+                ))
             }
             Request::Pull { ids, offset } => encode_message(&read_chunk(
                 &self.lock_state().records,

@@ -56,6 +56,7 @@ impl Mesh {
         platform.spawn(mesh.clone().compare_with_neighbors());
         platform.spawn(mesh.clone().compare_with_successors());
         platform.spawn(mesh.clone().search_after_address_changes());
+        platform.spawn(crate::log::currency_driver::run_reads(mesh.clone()));
         platform.spawn(mesh.clone().retry_unread_segments());
         mesh.load_pending_names().await;
         Ok(mesh)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kvmesh_control::freshness::Freshness;
+use kvmesh_control::contact::Contact;
 use kvmesh_control::links::{Link, LinkTable};
 use kvmesh_control::pull::{EXPEDITED_LIMIT, PullQueue};
 use kvmesh_control::reconcile::{Message, Reconciler, ReconcilerInput};
@@ -18,12 +18,14 @@ use kvmesh_records::{
     Admission, Content, Credentials, InsertError, MemberRecord, MeshError, OwnRecords, Record,
     RecordId, RecordKey, RecordSet, Topic, Urgency,
 };
+use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
 use super::broadcast::state::BroadcastState;
 use super::named_templates::NameCommands;
+use crate::log::CurrencyMonitor;
 
 /// A box has lost its links if one fails and none was heard from for this long.
 const LINK_LOSS_SILENCE: Duration = Duration::from_secs(15);
@@ -69,7 +71,10 @@ pub struct State {
     pub save_deadline: Option<Instant>,
     pub selection_deadline: Option<Instant>,
     pub reconciler: Reconciler,
-    pub freshness: Freshness,
+    pub contact: Contact,
+    pub currency: CurrencyMonitor,
+    /// When the last four chunks of urgent downloads arrived, oldest first.
+    pub urgent_chunk_times: [Option<Instant>; 4],
     pub expedited_limiter: RateLimiter,
     /// Wakes the task that acts on the deadlines.
     pub driver_wakeup: Arc<Notify>,
@@ -96,6 +101,7 @@ impl State {
         let local_id = credentials.key_pair.public_key();
         let is_join_pending =
             !config.join_addresses.is_empty() && records.members().keys().all(|id| *id == local_id);
+        let currency = CurrencyMonitor::new(records.members().len(), StdRng::from_rng(&mut rng));
         Self {
             own_records: OwnRecords::new(credentials, &records),
             name_commands: NameCommands::default(),
@@ -117,7 +123,9 @@ impl State {
             unsaved_ids: BTreeSet::new(),
             save_deadline: None,
             selection_deadline: None,
-            freshness: Freshness::default(),
+            contact: Contact::new(Instant::now()),
+            currency,
+            urgent_chunk_times: Default::default(),
             expedited_limiter: RateLimiter::new(EXPEDITED_LIMIT),
             driver_wakeup: Arc::default(),
             subscribers: Vec::new(),
@@ -168,7 +176,6 @@ impl State {
         for record in Record::verify_all(&operator, encoded).map_while(Result::ok) {
             let mut holders = self.pull_queue.complete(&record.id);
             holders.push(peer);
-            self.freshness.pending_edits.remove_candidate(&record.id);
             self.link_table.cancel_push(&peer, &record.id);
             if record.header.key.signer != self.local_id
                 && !self.admission.admit_record(&record, &self.records)
@@ -275,7 +282,6 @@ impl State {
             }
             Content::Member(record) => self.notify_subscribers(MeshChange::Record(record.clone())),
             Content::Template(_) => {
-                self.freshness.publication_time = Some(now);
                 self.notify_subscribers(MeshChange::PublishedTemplates);
             }
             Content::TemplateHistory(_) | Content::NamedTemplate(_) => {}

@@ -25,7 +25,6 @@ impl Mesh {
         self.exchange_records(peer, policy).await?;
         let mut state = self.lock_state();
         state.has_synced = true;
-        (state.freshness.first_sync_time).get_or_insert_with(Instant::now);
         state.reconcile(Message::Synced(peer));
         Some(())
     }

@@ -159,11 +159,6 @@ impl Transport {
         }
     }
 
-    /// Whether the first request to some peer is waiting for a free channel, or would be dropped.
-    pub fn has_waiting_first_contact(&self) -> bool {
-        self.datagrams.contact_pacer.queue_lock.try_lock().is_err() || self.is_breaker_tripped()
-    }
-
     /// Resolves when a message to `peer` is due. Returns false if it must count as lost instead.
     pub async fn pace_first_contact(&self, peer: NodeId) -> bool {
         let pacer = &self.datagrams.contact_pacer;

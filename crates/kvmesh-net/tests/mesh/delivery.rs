@@ -317,7 +317,7 @@ fn repeated_pauses_do_not_prolong_a_request() {
     run_simulation(async {
         let cluster = start_idle_cluster(1, 200).await;
         let mesh = cluster.meshes[100].clone();
-        let _task = (cluster.network).run_on_node(100, mesh.clone().detect_short_pauses());
+        let _task = (cluster.network).run_on_node(100, mesh.currency().detect_short_pauses());
         let pause_repeatedly = async {
             for _ in 0..20 {
                 sleep(Duration::from_millis(3500)).await;

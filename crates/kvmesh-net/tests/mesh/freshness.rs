@@ -114,7 +114,7 @@ fn resumed_box_gets_the_template_that_it_missed() {
             cluster.network.kill_node(PAUSED);
             let platform = cluster.network.start_node(PAUSED);
             let mesh = (cluster.start_on_platform(&platform, PAUSED, &cluster.invitation)).await;
-            platform.spawn(mesh.clone().detect_short_pauses());
+            platform.spawn(mesh.currency().detect_short_pauses());
             cluster.meshes[PAUSED] = mesh;
             sleep_seconds(120).await;
             cluster.network.pause_node(PAUSED);

@@ -167,7 +167,7 @@ fn box_with_sharing_off_notices_within_50_s_that_nobody_hears_it() {
     for box_count in [5, 10, 200] {
         run_with_seeds(async |seed| {
             let cluster = start_idle_cluster(seed, box_count).await;
-            cluster.meshes[4].check_templates_eagerly();
+            cluster.meshes[4].currency().enable_eager_reads();
             sleep_seconds(60).await;
             (cluster.network).apply_fault(&LinkFault::OneWayPartition(vec![4]));
             let (sender, id) = (cluster.meshes[0].clone(), cluster.get_id(4));

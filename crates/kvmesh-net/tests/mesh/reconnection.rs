@@ -73,7 +73,7 @@ fn box_with_sharing_off_finds_a_distant_member_without_a_request() {
     run_simulation(async {
         let cluster = start_cluster(100).await;
         for index in CUT_OFF_INDICES {
-            cluster.meshes[index].check_templates_eagerly();
+            cluster.meshes[index].currency().enable_eager_reads();
         }
         reconnect_to_last_box(&cluster, 150, "new").await;
         for index in CUT_OFF_INDICES {

@@ -24,7 +24,9 @@ fn request_finds_a_first_name_and_publication_in_a_large_mesh() {
     run_simulation(async {
         let cluster = Cluster::start(LinkConfig::flat(box_count), box_count).await;
         cluster.set_nearby_groups(10);
-        cluster.meshes[box_count - 1].check_templates_eagerly();
+        cluster.meshes[box_count - 1]
+            .currency()
+            .enable_eager_reads();
         sleep_seconds(300).await;
         let text: String = (0..40)
             .map(|part| blake3::hash(&[part]).to_string())

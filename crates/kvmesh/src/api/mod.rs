@@ -76,7 +76,7 @@ pub async fn create_router(
     let grant_ledger = Arc::new(GrantLedger::new(platform.disk.clone()));
     grant_ledger.check_file().await;
     if let Some(mesh) = node.mesh() {
-        platform.spawn(mesh.clone().detect_short_pauses());
+        platform.spawn(mesh.currency().detect_short_pauses());
         platform.spawn((mesh.clone()).publish_context_size(node.model_info().context_tokens));
         platform.spawn(answer_status_requests(
             mesh.clone(),

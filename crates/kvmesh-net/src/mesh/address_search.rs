@@ -1,8 +1,9 @@
-//! Pings all members for an isolated box, which may reach only a few distant ones.
+//! Pings all members for an isolated box whose address has changed. The others may have new
+//! addresses too, and only a few distant ones their listed address.
 //!
 //! Under 802.11s, the channel carries the searches of only a few dozen boxes, and an outage of all
-//! radios isolates every box. So a search needs a reason besides the isolation: a request that would
-//! get a possibly replaced text, or a new address. See journal/bug-P81-few-distant-members.md.
+//! radios isolates every box. So isolation alone starts no search.
+//! See journal/bugs/P81-few-distant-members.md.
 
 use std::net::IpAddr;
 use std::time::Duration;
@@ -17,13 +18,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
-use super::state::State;
 
-/// Outlasts the path discoveries of 1,000 boxes, and ends before an isolated box inserts its texts.
+/// Outlasts the path discoveries of 1,000 boxes.
 const MIN_ISOLATION: Duration = Duration::from_secs(50);
 /// A box that hears a neighbor is on a congested or recovering channel, which a search would load.
 const MIN_NEIGHBOR_SILENCE: Duration = Duration::from_secs(30);
-/// A request that relies on an earlier search is thus within 30 s of a reconnection.
 const SEARCH_INTERVAL: Duration = Duration::from_secs(20);
 /// The later passes make up for losses.
 const PASS_COUNT: u32 = 3;
@@ -38,48 +37,43 @@ const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 const ADDRESS_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
 impl Mesh {
-    /// Does nothing unless this box is isolated and its last search is outdated.
-    pub(super) fn start_member_search(&self, state: &mut State) {
-        let (freshness, link_table) = (&mut state.freshness, &state.link_table);
-        let was_heard =
-            |id| (link_table.peers.get_status(id)).was_heard_within(MIN_NEIGHBOR_SILENCE);
+    /// Returns the neighbors, unless this box has reason to expect a response without a search.
+    fn plan_search(&self) -> Option<Vec<NodeId>> {
+        let state = self.lock_state();
+        let (peers, neighbors) = (&state.link_table.peers, state.link_table.nearby_peers());
+        let was_heard = |id| peers.get_status(id).was_heard_within(MIN_NEIGHBOR_SILENCE);
         // In a small mesh, all members are neighbors, which this box pings anyway.
-        if !freshness.is_isolated
-            || freshness.contact_time.elapsed() < MIN_ISOLATION
-            || (freshness.member_search_time).is_some_and(|time| time.elapsed() < SEARCH_INTERVAL)
-            || freshness.is_searching_members
-            || state.records.members().len() <= MAX_SMALL_MESH_MEMBER_COUNT
-            || link_table.nearby_peers().iter().any(was_heard)
-        {
-            return;
-        }
-        (freshness.member_search_time, freshness.is_searching_members) =
-            (Some(Instant::now()), true);
-        let neighbors = link_table.nearby_peers().to_vec();
-        let (mesh, mut rng) = (self.clone(), self.inner.platform.fork_rng());
-        self.inner.platform.spawn(async move {
-            let senders = mesh.find_running_members(&neighbors, &mut rng).await;
-            let _ = timeout(QUERY_TIMEOUT, mesh.query_any_member(&senders)).await;
-            mesh.lock_state().freshness.is_searching_members = false;
-        });
+        let is_needed = state.contact.is_isolated
+            && state.contact.contact_time.elapsed() >= MIN_ISOLATION
+            && state.records.members().len() > MAX_SMALL_MESH_MEMBER_COUNT
+            && !neighbors.iter().any(was_heard);
+        is_needed.then(|| neighbors.to_vec())
     }
 
     /// If all boxes but one were renumbered, each must find that one by itself.
     pub(super) async fn search_after_address_changes(self) {
         // The address with which this box last reached a member.
         let mut contact_ip = None;
+        let mut next_search_time = Instant::now();
         loop {
             let (ip, poll_time) = (self.find_source_ip(), Instant::now());
             let has_moved = ip.zip(contact_ip).is_some_and(|(ip, other)| ip != other);
             if has_moved {
-                self.start_member_search(&mut self.lock_state());
-                let isolation = self.lock_state().freshness.contact_time.elapsed();
+                if poll_time >= next_search_time
+                    && let Some(neighbors) = self.plan_search()
+                {
+                    next_search_time = poll_time + SEARCH_INTERVAL;
+                    let mut rng = self.inner.platform.fork_rng();
+                    let senders = self.find_running_members(&neighbors, &mut rng).await;
+                    let _ = timeout(QUERY_TIMEOUT, self.query_any_member(&senders)).await;
+                }
+                let isolation = self.lock_state().contact.contact_time.elapsed();
                 (self.sleep_with_jitter(Backoff::ADDRESS_SEARCH.compute_interval_after(isolation)))
                     .await;
             } else {
                 sleep(ADDRESS_POLL_INTERVAL).await;
             }
-            if self.lock_state().freshness.contact_time >= poll_time {
+            if self.lock_state().contact.contact_time >= poll_time {
                 if has_moved {
                     // That search exchanges addresses until this box can list its own.
                     self.lock_state().reconcile(Message::LinksLost);

@@ -1,0 +1,144 @@
+//! Shares a box's [`CurrencyTracker`] between the requests that wait and the task that reads.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvmesh_log::currency::{Currency, CurrencyTracker, Wait};
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout_at};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
+/// A push takes about as long to reach a running box.
+const MIN_PAUSE: Duration = Duration::from_millis(750);
+
+#[derive(Clone)]
+pub struct CurrencyMonitor(Arc<Inner>);
+
+struct Inner {
+    tracker: Mutex<CurrencyTracker>,
+    /// `None` unless [`CurrencyMonitor::detect_short_pauses`] runs.
+    heartbeat_time: Mutex<Option<Instant>>,
+    /// Wakes the waiting requests and the task that reads.
+    wakeup: Notify,
+}
+
+impl CurrencyMonitor {
+    pub(crate) fn new(member_count: usize, rng: StdRng) -> Self {
+        let tracker = CurrencyTracker::new(Instant::now().into_std(), member_count, rng);
+        Self(Arc::new(Inner {
+            tracker: tracker.into(),
+            heartbeat_time: Mutex::default(),
+            wakeup: Notify::new(),
+        }))
+    }
+
+    /// Calls `function` with the present time, and wakes nobody.
+    pub(crate) fn access_tracker<T>(
+        &self,
+        function: impl FnOnce(&mut CurrencyTracker, std::time::Instant) -> T,
+    ) -> T {
+        function(&mut self.0.tracker.lock(), Instant::now().into_std())
+    }
+
+    pub(crate) fn update_tracker<T>(
+        &self,
+        function: impl FnOnce(&mut CurrencyTracker, std::time::Instant) -> T,
+    ) -> T {
+        let result = self.access_tracker(function);
+        self.0.wakeup.notify_waiters();
+        result
+    }
+
+    /// Resolves at the first update after this call.
+    pub(crate) fn wait_for_update(&self) -> impl Future<Output = ()> {
+        self.0.wakeup.notified()
+    }
+
+    pub fn get_currency(&self) -> Currency {
+        self.check_heartbeat();
+        self.0.tracker.lock().currency()
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.get_currency() == Currency::Current
+    }
+
+    pub fn get_current_duration(&self) -> Option<Duration> {
+        self.check_heartbeat();
+        self.access_tracker(|tracker, now| tracker.get_current_duration(now))
+    }
+
+    /// Whether the box is not current, although it has tried to be.
+    pub fn has_failed_read(&self) -> bool {
+        self.0.tracker.lock().has_failed_read()
+    }
+
+    /// Whether no request may cause a packet, because sharing is off.
+    pub fn is_eager(&self) -> bool {
+        self.0.tracker.lock().is_eager()
+    }
+
+    /// Makes this box read after every start, pause and outage, and never because of a request,
+    /// whose time the packets would reveal.
+    pub fn enable_eager_reads(&self) {
+        self.update_tracker(CurrencyTracker::enable_eager_reads);
+    }
+
+    /// Waits as long as a request must, which starts a read if one is needed.
+    pub async fn wait_until_current(&self) -> Currency {
+        if !self.is_current()
+            && let Some(wait) = self.update_tracker(CurrencyTracker::begin_request)
+        {
+            self.finish_wait(wait).await;
+        }
+        self.get_currency()
+    }
+
+    /// Waits for the changes that were confirmed before this call, but have yet to reach this box.
+    pub async fn wait_for_recent_changes(&self) {
+        let wait = self.update_tracker(CurrencyTracker::begin_lookup);
+        self.finish_wait(wait).await;
+    }
+
+    async fn finish_wait(&self, wait: Wait) {
+        loop {
+            let update = self.wait_for_update();
+            if self.access_tracker(|tracker, now| tracker.has_wait_ended(wait, now)) {
+                return;
+            }
+            let _ = timeout_at(wait.deadline.into(), update).await;
+        }
+    }
+
+    /// Makes requests notice every pause, however soon after it they run. The caller spawns it,
+    /// because its timer would dominate the cost of a long simulation.
+    pub async fn detect_short_pauses(self) {
+        *self.0.heartbeat_time.lock() = Some(Instant::now());
+        loop {
+            sleep(HEARTBEAT_INTERVAL).await;
+            self.check_heartbeat();
+        }
+    }
+
+    /// After SIGCONT, a request can run before the heartbeat's timer.
+    fn check_heartbeat(&self) {
+        let previous_time = match &mut *self.0.heartbeat_time.lock() {
+            Some(time) => std::mem::replace(time, Instant::now()),
+            None => return,
+        };
+        if previous_time.elapsed() > MIN_PAUSE {
+            self.update_tracker(CurrencyTracker::record_pause);
+        }
+    }
+
+    /// Notes the end of a pause that broke the links, unless the heartbeat notes it.
+    pub(crate) fn record_resumption(&self) {
+        let has_heartbeat = self.0.heartbeat_time.lock().is_some();
+        match has_heartbeat {
+            true => self.check_heartbeat(),
+            false => self.update_tracker(CurrencyTracker::record_pause),
+        }
+    }
+}
