@@ -1,4 +1,4 @@
-//! What a request gets on a box that reaches only some members, or only those of an earlier release.
+//! What a request gets on a box that reaches only some members.
 
 use std::net::SocketAddr;
 use std::ops::Range;
@@ -8,9 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
-use kvmesh_control::protocol::{
-    ListResponse, Request, TemplateResponse, decode_message, encode_message,
-};
+use kvmesh_control::protocol::{ListResponse, Request, decode_message, encode_message};
 use kvmesh_core::identity::NodeId;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::transport::{PeerDirectory, Service, Transport};
@@ -220,62 +218,6 @@ impl PeerDirectory for ProxyDirectory {
     }
 }
 
-/// Replaces the box `index` with one that answers a template query as 0.6.0 does without published
-/// templates. It passes other requests on to the box 0 after a second.
-fn start_box_of_0_6_0(cluster: &Cluster, index: usize) {
-    let platform = cluster.network.start_node(index);
-    let transport = Transport::start(&platform, &create_key_pair(index), Arc::new(ProxyDirectory));
-    let mut requests = transport.receive_datagrams(Service::Records);
-    let (server_id, timeout) = (cluster.get_id(0), Duration::from_secs(1));
-    let template_response = encode_message(&TemplateResponse {
-        is_current: true,
-        verified_age_ms: None,
-        is_checking: false,
-        member_count: cluster.meshes.len() as u32,
-        page: Some(ListResponse::default()),
-    });
-    tokio::spawn(async move {
-        while let Some(request) = requests.recv().await {
-            let Some(responder) = request.responder else {
-                continue;
-            };
-            if let Some(Request::QueryTemplates(_)) = decode_message(&request.payload) {
-                responder.respond(&template_response);
-                continue;
-            }
-            let transport = transport.clone();
-            tokio::spawn(async move {
-                sleep_seconds(1).await;
-                let call =
-                    transport.call(server_id, Service::Records, &request.payload, 3, timeout);
-                if let Ok(response) = call.await {
-                    responder.respond(&response);
-                }
-            });
-        }
-    });
-}
-
-#[test]
-fn request_after_a_start_among_boxes_of_0_6_0_waits_for_names_and_withdrawals() {
-    run_with_seeds(async |seed| {
-        let mut cluster = start_idle_cluster(seed, 4).await;
-        let author = cluster.meshes[0].clone();
-        let withdrawn = author.name_template("first", "text 1").await.unwrap();
-        sleep_seconds(30).await;
-        cluster.network.kill_node(3);
-        let template = author.name_template("second", "text 2").await.unwrap();
-        (author.withdraw_named_template(withdrawn.name()).await).unwrap();
-        (1..3).for_each(|index| start_box_of_0_6_0(&cluster, index));
-        cluster.network.set_packet_filter(|packet| {
-            ![(0, 3), (3, 0)].contains(&(packet.source, packet.destination))
-        });
-        cluster.start_box(3).await;
-        assert!(cluster.meshes[3].wait_for_first_sync().await);
-        assert_eq!(list_names(&cluster.meshes[3]), [template.name()]);
-    });
-}
-
 #[test]
 fn two_outdated_coordinators_do_not_end_the_wait_for_a_late_uplink() {
     run_with_seeds(async |seed| {
@@ -409,20 +351,14 @@ fn start_stalled_coordinator(cluster: &Cluster, index: usize) {
     let transport = Transport::start(&platform, &create_key_pair(index), Arc::new(ProxyDirectory));
     let mut requests = transport.receive_datagrams(Service::Records);
     let (server_id, timeout) = (cluster.get_id(0), Duration::from_secs(1));
-    let template_response = encode_message(&TemplateResponse {
-        is_current: false,
-        verified_age_ms: None,
-        is_checking: true,
-        member_count: cluster.meshes.len() as u32,
-        page: Some(ListResponse::default()),
-    });
+    let template_response = encode_message(&Some(ListResponse::default()));
     tokio::spawn(async move {
         while let Some(request) = requests.recv().await {
             let Some(responder) = request.responder else {
                 continue;
             };
             let call = transport.call(server_id, Service::Records, &request.payload, 3, timeout);
-            if let Some(Request::QueryTemplates(_)) = decode_message(&request.payload) {
+            if let Some(Request::QueryChanges { .. }) = decode_message(&request.payload) {
                 responder.respond(&template_response);
             } else if let Ok(response) = call.await {
                 responder.respond(&response);
