@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::blob::{BlobRef, MAX_BLOB_BYTES, TextBlob};
 use crate::legacy;
+use crate::templates::Note;
 
 /// Of each list in an entry.
 pub const MAX_LIST_LENGTH: usize = 256;
@@ -85,6 +86,8 @@ pub enum Key {
         author: NodeId,
         name: NameHash,
     },
+    /// Facts about the edits of a published template.
+    TemplateNote(NameHash),
 }
 
 impl Key {
@@ -100,7 +103,7 @@ impl Key {
             Self::Template(name) | Self::StagedTemplate(name) | Self::Name { name, .. } => {
                 Some(name)
             }
-            Self::Quorum(_) | Self::KeptNames(_) => None,
+            Self::Quorum(_) | Self::KeptNames(_) | Self::TemplateNote(_) => None,
         }
     }
 }
@@ -122,6 +125,7 @@ pub enum Value {
         phase: SetPhase,
     },
     Entries(Vec<EntryId>),
+    Note(Note),
 }
 
 /// A quorum set is replaced in two steps.
@@ -174,6 +178,7 @@ impl EntryBody {
                 trusted_boxes.len()
             }
             (key, Value::Removed) if key.get_name_hash().is_some() => 0,
+            (Key::TemplateNote(_), Value::Note(_)) => 0,
             (key, value) => {
                 return Err(EntryError::Invalid(format!(
                     "key {key:?} cannot have the value {value:?}"

@@ -43,39 +43,53 @@ pub fn import_records<'a>(
 
 /// Returns the entries that the records in `blob` stand for.
 pub fn derive_entries(operator: &PublicKey, blob: &[u8]) -> Result<Vec<Arc<Entry>>, EntryError> {
-    let blob_ref = BlobRef::compute(blob);
-    let import_value = |imported: ImportedValue| {
-        let body = EntryBody {
-            key: imported.key,
-            value: imported.text.map_or(Value::Removed, |text| Value::Text {
-                blob: text.compute_ref(),
-                trusted_boxes: imported.trusted_boxes,
-            }),
-            version: imported.version,
-            supersedes: Vec::new(),
-            issued_unix_ms: 0,
-            nonce: imported.nonce,
-        };
-        Entry::import(operator, &body, blob_ref)
+    let records = verify_records(operator, blob)?;
+    let note = match &records[..] {
+        [record] => templates::decode_note(record),
+        _ => None,
     };
-    let values = decode_values(operator, blob)?;
-    values.into_iter().map(import_value).collect()
+    let create_body = |imported: ImportedValue| EntryBody {
+        key: imported.key,
+        value: imported.text.map_or(Value::Removed, |text| Value::Text {
+            blob: text.compute_ref(),
+            trusted_boxes: imported.trusted_boxes,
+        }),
+        version: imported.version,
+        supersedes: Vec::new(),
+        issued_unix_ms: 0,
+        nonce: imported.nonce,
+    };
+    let blob_ref = BlobRef::compute(blob);
+    let bodies = decode_values(&records).into_iter().map(create_body);
+    bodies
+        .chain(note)
+        .map(|body| Entry::import(operator, &body, blob_ref))
+        .collect()
 }
 
 pub(crate) fn decode_texts(operator: &PublicKey, blob: &[u8]) -> Result<Vec<TextBlob>, EntryError> {
-    let values = decode_values(operator, blob)?;
+    let values = decode_values(&verify_records(operator, blob)?);
     Ok(values.into_iter().filter_map(|value| value.text).collect())
 }
 
-fn decode_values(operator: &PublicKey, blob: &[u8]) -> Result<Vec<ImportedValue>, EntryError> {
+fn verify_records(operator: &PublicKey, blob: &[u8]) -> Result<Vec<Arc<Record>>, EntryError> {
     let records: Vec<_> = Record::verify_all(operator, blob)
         .collect::<Result<_, _>>()
         .map_err(|error| EntryError::Invalid(error.to_string()))?;
     // Otherwise anyone could derive entries with new IDs, by appending to a blob.
     let record_bytes: usize = records.iter().map(|record| record.encoded.len()).sum();
-    Ok(match &records[..] {
-        _ if record_bytes != blob.len() => Vec::new(),
+    if record_bytes != blob.len() {
+        return Err(EntryError::Invalid(format!(
+            "its blob has {} bytes, but the records in it {record_bytes}",
+            blob.len()
+        )));
+    }
+    Ok(records)
+}
+
+fn decode_values(records: &[Arc<Record>]) -> Vec<ImportedValue> {
+    match records {
         [record] => templates::decode_values(record),
         _ => Vec::new(),
-    })
+    }
 }

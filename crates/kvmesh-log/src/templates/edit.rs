@@ -1,0 +1,267 @@
+//! Signs the entries of one edit of a template.
+
+use std::sync::Arc;
+
+use kvmesh_core::identity::{KeyPair, NodeId};
+use kvmesh_records::MAX_TEMPLATE_BYTES;
+use serde::{Deserialize, Serialize};
+
+use super::note::Note;
+use super::{TemplateEntries, get_keys, get_trusted_boxes, has_same_text, has_text};
+use crate::blob::{BlobRef, TextBlob};
+use crate::change::Change;
+use crate::entry::{Entry, EntryBody, EntryError, EntryId, Key, NameHash, Value};
+use crate::register::Register;
+
+pub const MAX_TEMPLATE_NAME_BYTES: usize = 64;
+const MAX_TRUSTED_BOX_COUNT: usize = 4;
+
+#[derive(Debug, thiserror::Error)]
+pub enum EditError {
+    #[error(
+        "invalid template: name {0:?} must have 1 to {MAX_TEMPLATE_NAME_BYTES} ASCII letters, digits, '-', '_' or '.'; pass another with --name"
+    )]
+    Name(String),
+    #[error("invalid template: text has {0} bytes; expected 1 to {MAX_TEMPLATE_BYTES}")]
+    TextSize(usize),
+    #[error(
+        "another command has changed {name:?} to version {version}; check `kvmesh template show {name}`, and repeat this command if it still applies"
+    )]
+    Outdated { name: String, version: u64 },
+    #[error(transparent)]
+    Entry(#[from] EntryError),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum TemplateEdit {
+    /// Puts the text into effect, and drops a staged one.
+    Publish(Arc<str>),
+    /// Lets boxes compute the text, while the current one stays in effect.
+    Stage(Arc<str>),
+    /// Drops the staged text.
+    Unstage,
+    /// Drops both texts.
+    Remove,
+    /// Keeps both texts and any conflict, and changes only the trusted boxes.
+    Republish,
+}
+
+pub struct EditRequest<'a> {
+    pub name: &'a str,
+    pub edit: TemplateEdit,
+    pub trusted_boxes: Vec<NodeId>,
+    pub is_rollback: bool,
+    /// The edit's version exceeds this, and those of all entries of the template.
+    pub last_signed_version: u64,
+    pub issued_unix_ms: u64,
+    pub nonce: [u8; 16],
+}
+
+impl<'a> EditRequest<'a> {
+    /// Requests an edit through the box `box_id`, which the template then trusts.
+    pub fn new(
+        register: &Register,
+        name: &'a str,
+        edit: TemplateEdit,
+        box_id: NodeId,
+        issued_unix_ms: u64,
+        nonce: [u8; 16],
+    ) -> Self {
+        Self {
+            name,
+            edit,
+            trusted_boxes: list_trusted_boxes(register, name, box_id),
+            is_rollback: false,
+            last_signed_version: 0,
+            issued_unix_ms,
+            nonce,
+        }
+    }
+}
+
+pub struct SignedEdit {
+    pub change: Change,
+    pub version: u64,
+}
+
+/// Signs `request` as the successor of the template's entries in `register`.
+pub fn sign_edit(
+    key_pair: &KeyPair,
+    register: &Register,
+    request: &EditRequest,
+) -> Result<SignedEdit, EditError> {
+    validate_request(request)?;
+    let name = NameHash::compute(request.name);
+    let [text_key, staging_key] = get_keys(name);
+    let entries = [&text_key, &staging_key].map(|key| register.list_entries(key));
+    let versions = entries
+        .into_iter()
+        .flatten()
+        .map(|entry| entry.body().version);
+    let version = versions.fold(request.last_signed_version, u64::max) + 1;
+    let create_text = |blob| Value::Text {
+        blob,
+        trusted_boxes: request.trusted_boxes.clone(),
+    };
+    let create_body = |key, value| EntryBody {
+        key,
+        value,
+        version,
+        supersedes: register.list_seen_ids(&key),
+        issued_unix_ms: request.issued_unix_ms,
+        nonce: request.nonce,
+    };
+    // A copy keeps the time of its original, so that it does not outrank a concurrent edit.
+    let copy_entry = |original: &Arc<Entry>| {
+        let body = original.body();
+        let value = body
+            .value
+            .get_text_ref()
+            .map_or(Value::Removed, create_text);
+        EntryBody {
+            issued_unix_ms: body.issued_unix_ms.saturating_add(1),
+            ..create_body(body.key, value)
+        }
+    };
+    let current = TemplateEntries::new(register, name);
+    let (mut bodies, mut blobs) = (Vec::new(), Vec::new());
+    let mut add_blob = |text: &Arc<str>| {
+        let blob = TextBlob {
+            name: request.name.to_owned(),
+            text: text.clone(),
+        }
+        .encode();
+        blobs.push(blob.clone());
+        create_text(BlobRef::compute(&blob))
+    };
+    match &request.edit {
+        TemplateEdit::Publish(text) => bodies.push(create_body(text_key, add_blob(text))),
+        TemplateEdit::Stage(text) => bodies.push(create_body(staging_key, add_blob(text))),
+        TemplateEdit::Unstage => bodies.push(create_body(staging_key, Value::Removed)),
+        TemplateEdit::Remove => bodies.push(create_body(text_key, Value::Removed)),
+        TemplateEdit::Republish => {
+            for original in current.text.into_iter().chain(current.staged_text) {
+                let mut body = copy_entry(original);
+                for head in register.list_heads(&body.key) {
+                    body.supersedes
+                        .retain(|id| *id != head.id() || has_same_text(head, original));
+                }
+                bodies.push(body);
+            }
+        }
+    }
+    let has_staging = register
+        .list_heads(&staging_key)
+        .iter()
+        .any(|head| has_text(head));
+    match request.edit {
+        TemplateEdit::Publish(_) | TemplateEdit::Remove if has_staging => {
+            bodies.push(create_body(staging_key, Value::Removed));
+        }
+        // Any edit resolves a conflict.
+        TemplateEdit::Stage(_) | TemplateEdit::Unstage if register.has_conflict(&text_key) => {
+            bodies.extend(register.get_effective(&text_key).map(copy_entry));
+        }
+        _ => {}
+    }
+    // The entries of any other rollback show what the next one must restore.
+    if request.is_rollback && (current.staged_text.is_some() || current.text.is_none()) {
+        bodies.push(EntryBody {
+            supersedes: Vec::new(),
+            ..create_body(Key::TemplateNote(name), Value::Note(Note::Rollback))
+        });
+    }
+    let sign_body = |body| Entry::sign(&key_pair.public_key(), key_pair, body);
+    Ok(SignedEdit {
+        change: Change {
+            records: Vec::new(),
+            entries: bodies
+                .into_iter()
+                .map(sign_body)
+                .collect::<Result<_, _>>()?,
+            blobs,
+        },
+        version,
+    })
+}
+
+/// Signs the permanent removal of a resident's named template. A repetition gives the same entry.
+pub fn sign_name_removal(key_pair: &KeyPair, name: &str) -> Result<Arc<Entry>, EntryError> {
+    let body = EntryBody {
+        key: Key::Template(NameHash::compute(name)),
+        value: Value::Removed,
+        version: 1,
+        supersedes: Vec::new(),
+        issued_unix_ms: 0,
+        nonce: [0; 16],
+    };
+    Entry::sign(&key_pair.public_key(), key_pair, body)
+}
+
+/// Returns `box_id`, and then the boxes through which the last edits of `name` were made.
+pub fn list_trusted_boxes(register: &Register, name: &str, box_id: NodeId) -> Vec<NodeId> {
+    let current = TemplateEntries::new(register, NameHash::compute(name));
+    let earlier_boxes = current
+        .iter_latest_first()
+        .next()
+        .map_or(&[][..], get_trusted_boxes);
+    // Substitute origins follow a repetition of the first box, and are trusted for one edit only.
+    let inherited_boxes = earlier_boxes
+        .iter()
+        .enumerate()
+        .take_while(|(index, id)| *index == 0 || **id != earlier_boxes[0])
+        .map(|(_, id)| *id)
+        .filter(|id| *id != box_id);
+    std::iter::once(box_id)
+        .chain(inherited_boxes)
+        .take(MAX_TRUSTED_BOX_COUNT)
+        .collect()
+}
+
+fn validate_request(request: &EditRequest) -> Result<(), EditError> {
+    let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    if !(1..=MAX_TEMPLATE_NAME_BYTES).contains(&request.name.len())
+        || !request.name.bytes().all(is_name_byte)
+    {
+        return Err(EditError::Name(request.name.to_owned()));
+    }
+    match &request.edit {
+        TemplateEdit::Publish(text) | TemplateEdit::Stage(text)
+            if !(1..=MAX_TEMPLATE_BYTES).contains(&text.len()) =>
+        {
+            Err(EditError::TextSize(text.len()))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// The entries of a template that the signer of an edit had seen.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EditBase {
+    name: String,
+    seen_ids: Vec<EntryId>,
+}
+
+impl EditBase {
+    pub fn new(register: &Register, name: &str) -> Self {
+        let keys = get_keys(NameHash::compute(name));
+        let entries = keys.iter().flat_map(|key| register.list_entries(key));
+        Self {
+            name: name.to_owned(),
+            seen_ids: entries.map(|entry| entry.id()).collect(),
+        }
+    }
+
+    /// Fails if `register` has an edit of the template that the signer had not seen.
+    pub fn check(&self, register: &Register) -> Result<(), EditError> {
+        let keys = get_keys(NameHash::compute(&self.name));
+        let mut heads = keys.iter().flat_map(|key| register.list_heads(key));
+        match heads.find(|head| !self.seen_ids.contains(&head.id())) {
+            Some(head) => Err(EditError::Outdated {
+                name: self.name.clone(),
+                version: head.body().version,
+            }),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Published templates as keys of the register: one for the text in effect, and one for the
+//! staged text. The entries of one edit have the same version and nonce.
+
+mod edit;
+mod history;
+mod note;
+mod revision;
+mod rollback;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use kvmesh_core::identity::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::entry::{Entry, Key, NameHash, Value};
+use crate::register::Register;
+pub use edit::{
+    EditBase, EditError, EditRequest, MAX_TEMPLATE_NAME_BYTES, SignedEdit, TemplateEdit,
+    list_trusted_boxes, sign_edit, sign_name_removal,
+};
+pub use history::{HistoryError, TemplateHistory};
+pub use note::Note;
+pub use revision::{Revision, RevisionId};
+pub use rollback::Rollback;
+
+/// A template with its texts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublishedTemplate {
+    pub name: String,
+    pub version: u64,
+    /// The text in effect. `None` while the first version is only staged.
+    pub text: Option<Arc<str>>,
+    /// An edit that boxes compute before it takes effect.
+    pub staged_text: Option<Arc<str>>,
+    /// The boxes that may sign this template's state as its origin.
+    pub trusted_boxes: Vec<NodeId>,
+}
+
+/// The entries that make up one state of a template.
+#[derive(Clone, Copy, Debug)]
+pub struct TemplateEntries<'a> {
+    /// 0 if the template has no entry. A removed template has a version.
+    pub version: u64,
+    /// Has a [`Value::Text`].
+    pub text: Option<&'a Arc<Entry>>,
+    /// Has a [`Value::Text`].
+    pub staged_text: Option<&'a Arc<Entry>>,
+}
+
+impl<'a> TemplateEntries<'a> {
+    /// Returns the entries in effect.
+    pub fn new(register: &'a Register, name: NameHash) -> Self {
+        let entry = register.get_effective(&Key::Template(name));
+        Self::from_entry(register, name, entry)
+    }
+
+    /// Returns the entries that a box serves while it lacks some texts: the latest text that
+    /// `is_available`, unless a removal follows it.
+    pub fn select_available(
+        register: &'a Register,
+        name: NameHash,
+        is_available: impl Fn(&Entry) -> bool,
+    ) -> Self {
+        let key = Key::Template(name);
+        let is_usable = |entry: &&Arc<Entry>| !has_text(entry) || is_available(entry);
+        let entry = register
+            .get_effective(&key)
+            .filter(is_usable)
+            .or_else(|| register.list_history(&key).into_iter().find(is_usable));
+        let mut entries = Self::from_entry(register, name, entry);
+        entries.staged_text = entries.staged_text.filter(is_usable);
+        entries
+    }
+
+    fn from_entry(register: &'a Register, name: NameHash, entry: Option<&'a Arc<Entry>>) -> Self {
+        let staging = register.get_effective(&Key::StagedTemplate(name));
+        // The end of a staging is no later edit if it only accompanies an edit of the other key.
+        let is_separate_edit = |staging: &&Arc<Entry>| {
+            let entries = register.list_entries(&Key::Template(name));
+            has_text(staging) || !entries.iter().any(|entry| is_same_edit(entry, staging))
+        };
+        let versions = entry
+            .into_iter()
+            .chain(staging.filter(is_separate_edit))
+            .map(|entry| entry.body().version);
+        Self {
+            version: versions.max().unwrap_or(0),
+            text: entry.filter(|entry| has_text(entry)),
+            staged_text: staging.filter(|entry| has_text(entry)),
+        }
+    }
+
+    /// Whether the template is removed, or was never published.
+    pub fn is_empty(&self) -> bool {
+        self.text.is_none() && self.staged_text.is_none()
+    }
+
+    /// Returns the boxes that the later of the two entries trusts, and then those of the other.
+    pub fn list_trusted_boxes(&self) -> Vec<NodeId> {
+        let mut entries = self.iter_latest_first();
+        let mut boxes = entries.next().map_or(&[][..], get_trusted_boxes).to_vec();
+        for id in entries.flat_map(get_trusted_boxes) {
+            if !boxes.contains(id) {
+                boxes.push(*id);
+            }
+        }
+        boxes
+    }
+
+    fn iter_latest_first(&self) -> impl Iterator<Item = &'a Arc<Entry>> + use<'a> {
+        let mut entries = [self.text, self.staged_text];
+        entries.sort_by_key(|entry| entry.map(|entry| entry.body().version));
+        entries.into_iter().rev().flatten()
+    }
+}
+
+/// Returns every template that has an entry, including removed ones and removed names of residents.
+pub fn list_template_names(register: &Register) -> BTreeSet<NameHash> {
+    let (first, last) = (NameHash([0; 16]), NameHash([u8::MAX; 16]));
+    register
+        .iter_keys(Key::Template(first)..=Key::StagedTemplate(last))
+        .filter_map(Key::get_name_hash)
+        .collect()
+}
+
+fn get_keys(name: NameHash) -> [Key; 2] {
+    [Key::Template(name), Key::StagedTemplate(name)]
+}
+
+fn has_text(entry: &Entry) -> bool {
+    matches!(entry.body().value, Value::Text { .. })
+}
+
+fn has_same_text(left: &Entry, right: &Entry) -> bool {
+    !left.body().value.conflicts_with(&right.body().value)
+}
+
+fn is_same_edit(left: &Entry, right: &Entry) -> bool {
+    (left.body().version, left.body().nonce) == (right.body().version, right.body().nonce)
+}
+
+fn get_trusted_boxes(entry: &Arc<Entry>) -> &[NodeId] {
+    match &entry.body().value {
+        Value::Text { trusted_boxes, .. } => trusted_boxes,
+        _ => &[],
+    }
+}
