@@ -11,8 +11,9 @@ from pathlib import Path
 from typing import TypeVar
 
 import pytest
-from harness.lab_mesh import MODEL_PATH, run_process
 from playwright.sync_api import Page, expect, sync_playwright
+
+from bench.harness.lab_mesh import MODEL_PATH, run_process
 
 REPOSITORY = Path(__file__).parent.parent
 BINARY_DIRECTORY = Path(os.environ.get("KVMESH_BINARY_DIRECTORY", REPOSITORY / "target/debug"))

@@ -3,9 +3,10 @@
 from pathlib import Path
 
 import pytest
-from audit.catalog_checks import check_summaries, compute_summary_bits, list_outages
-from audit.findings import Findings
-from audit.record import Fault, LinkFault, Record, Trace
+
+from bench.audit.catalog_checks import check_summaries, compute_summary_bits, list_outages
+from bench.audit.findings import Findings
+from bench.audit.record import Fault, LinkFault, Record, Trace
 
 KEY = "ab" * 32
 Changes = list[tuple[float, str]]

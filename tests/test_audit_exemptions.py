@@ -3,17 +3,18 @@
 from pathlib import Path
 
 import pytest
-from audit.answer_checks import get_settled_template_text, is_template_unavailable
-from audit.catalog_checks import (
+
+from bench.audit.answer_checks import get_settled_template_text, is_template_unavailable
+from bench.audit.catalog_checks import (
     SavedKeys,
     compute_socket_drain_time,
     compute_summary_bits,
     list_unlinked_periods,
     was_queued_before_revocation,
 )
-from audit.findings import Findings
-from audit.record import NEVER, Exchange, Fault, LinkFault, Record, Trace
-from audit.trace_checks import check_fetches_from_stopped_holder
+from bench.audit.findings import Findings
+from bench.audit.record import NEVER, Exchange, Fault, LinkFault, Record, Trace
+from bench.audit.trace_checks import check_fetches_from_stopped_holder
 
 REVOKED_NODE = 4
 

@@ -3,9 +3,10 @@
 from pathlib import Path
 
 import pytest
-from audit.findings import Findings
-from audit.record import Record, Trace
-from audit.trace_checks import check_removals
+
+from bench.audit.findings import Findings
+from bench.audit.record import Record, Trace
+from bench.audit.trace_checks import check_removals
 
 
 @pytest.mark.parametrize(("budget_bytes", "expected_violation_count"), [(40_000_000, 1), (2_000_000, 0)])

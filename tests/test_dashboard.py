@@ -12,10 +12,11 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
-from audit.mesh import reserve_port
 from conftest import API_KEY, BINARY_DIRECTORY, run_box, wait_until
-from harness.lab_mesh import MODEL_PATH, Node, read_url, run_mesh
 from playwright.sync_api import Page, expect
+
+from bench.audit.mesh import reserve_port
+from bench.harness.lab_mesh import MODEL_PATH, Node, read_url, run_mesh
 
 MARKUP_LABEL = "<img src=x onerror=alert(1)>"
 LABELS = ["1A", MARKUP_LABEL, "2B"]

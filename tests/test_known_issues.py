@@ -12,7 +12,8 @@ from pathlib import Path
 
 import pytest
 from conftest import BINARY_DIRECTORY, REPOSITORY
-from harness.lab_mesh import MODEL_PATH
+
+from bench.harness.lab_mesh import MODEL_PATH
 
 CASE_DIRECTORY = Path(__file__).parent / "known_issues"
 # These have `should_panic`, and run with the other Rust tests.

@@ -12,10 +12,11 @@ from pathlib import Path
 
 import pytest
 from conftest import API_KEY, BINARY_DIRECTORY, REPOSITORY, TIMEOUT_S, wait_until
-from machines.block_files import verify_saved_blocks
-from machines.checks import check_run
-from machines.figures import measure_control_rate, summarize_run
-from machines.records import HostRun, Run, load_run
+
+from bench.machines.block_files import verify_saved_blocks
+from bench.machines.checks import check_run
+from bench.machines.figures import measure_control_rate, summarize_run
+from bench.machines.records import HostRun, Run, load_run
 
 HOST_COUNT = 5
 REVOKED_BOX = 4
@@ -31,8 +32,8 @@ def list_ports() -> list[int]:
 
 @contextmanager
 def run_script(name: str, *arguments: object) -> Iterator[subprocess.Popen[bytes]]:
-    command = [sys.executable, str(REPOSITORY / f"bench/machines_{name}.py"), *map(str, arguments)]
-    with subprocess.Popen(command, start_new_session=True) as process:
+    command = [sys.executable, "-m", "bench", "machines", name, *map(str, arguments)]
+    with subprocess.Popen(command, cwd=REPOSITORY, start_new_session=True) as process:
         try:
             yield process
         finally:

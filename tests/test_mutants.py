@@ -1,7 +1,9 @@
 """The mutants must keep matching the source."""
 
 import pytest
-from check_mutants import BUG_VARIABLE, BUGS, REPOSITORY, Bug, mutate_source
+
+from bench.audit.commands.mutants import BUG_VARIABLE, BUGS, Bug, mutate_source
+from bench.harness.lab_mesh import REPOSITORY
 
 
 @pytest.mark.parametrize("bug", BUGS, ids=lambda bug: bug.name)

@@ -8,8 +8,9 @@ import ollama
 import openai
 import pytest
 from conftest import BINARY_DIRECTORY, wait_until
-from harness.lab_mesh import Node, run_mesh
 from playwright.sync_api import Page, expect
+
+from bench.harness.lab_mesh import Node, run_mesh
 
 # New blocks reach the neighbors' catalogs within this time.
 CATALOG_DELAY_S = 30

@@ -9,7 +9,8 @@ from typing import Any
 
 import pytest
 from conftest import BINARY_DIRECTORY
-from harness.lab_mesh import (
+
+from bench.harness.lab_mesh import (
     MODEL_PATH,
     Answer,
     Node,

@@ -14,7 +14,8 @@ from typing import Any
 
 import pytest
 from conftest import BINARY_DIRECTORY, wait_until
-from harness.lab_mesh import run_process
+
+from bench.harness.lab_mesh import run_process
 
 PREFILL_TOKENS_PER_S = 43.0
 STATE_BYTES_PER_TOKEN = 4096

@@ -6,11 +6,12 @@ from pathlib import Path
 
 import pytest
 from conftest import BINARY_DIRECTORY
-from harness.lab_mesh import MODEL_PATH, read_peak_rss_mb, run_process, send_chat
-from harness.memory import create_memory_size_wrapper, read_child_heap_mb, send_request_bursts
+
+from bench.harness.lab_mesh import MODEL_PATH, read_peak_rss_mb, run_process, send_chat
+from bench.harness.memory import create_memory_size_wrapper, read_child_heap_mb, send_request_bursts
 
 AVAILABLE_MB = 427
-# For a mesh's records. bench/measure_memory.py also fills the other buffers.
+# For a mesh's records. python3 -m bench measure memory also fills the other buffers.
 RESERVED_MB = 15
 PROMPT_TIMEOUT_S = 1800
 

@@ -3,7 +3,8 @@
 import math
 
 import pytest
-from workload.ttft_model import find_outages
+
+from bench.workloads.ttft_model import find_outages
 
 
 @pytest.mark.parametrize(

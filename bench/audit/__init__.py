@@ -1,4 +1,4 @@
-"""The modules of the `audit_*.py` scripts.
+"""Tests that check the promises on real processes, and that test the checkers themselves.
 
 `mesh` and `relay` run the nodes. `load` (through `client`), `operator` and `faults` drive them and fill a `record`.
 `checker` runs the `*_checks` modules on it, with the answers of `stand_in` or `reference`, and

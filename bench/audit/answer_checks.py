@@ -3,8 +3,8 @@
 import json
 from itertools import accumulate, permutations
 
-from audit.findings import Findings
-from audit.record import (
+from bench.audit.findings import Findings
+from bench.audit.record import (
     ERASING_ACTIONS,
     PARTITION_ACTIONS,
     RECORD_SPREAD_LIMIT_S,
@@ -14,7 +14,7 @@ from audit.record import (
     Messages,
     Record,
 )
-from audit.stand_in import compute_template_seeds, run_stand_in
+from bench.audit.stand_in import compute_template_seeds, run_stand_in
 
 # A node that has reached no member for this long inserts the text that it has.
 ISOLATION_TIMEOUT_S = 60.0

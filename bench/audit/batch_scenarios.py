@@ -4,10 +4,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from audit.load import create_text
-from audit.operator import SPREAD_LIMIT_S, TEMPLATE_NAME
-from audit.scenario import Scenario, create_messages
-from audit.stand_in import run_stand_in
+from bench.audit.load import create_text
+from bench.audit.operator import SPREAD_LIMIT_S, TEMPLATE_NAME
+from bench.audit.scenario import Scenario, create_messages
+from bench.audit.stand_in import run_stand_in
 
 # Still 200 after a revocation.
 BATCHING_NODE_COUNT = 204

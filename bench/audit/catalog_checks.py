@@ -5,10 +5,18 @@ from functools import cache
 from itertools import accumulate, pairwise
 from operator import or_
 
-from audit.file_checks import get_block_key
-from audit.findings import Findings
-from audit.record import ERASING_ACTIONS, NEVER, PACKET_LIFETIME_S, PARTITION_ACTIONS, STOPPING_ACTIONS, Record, Trace
-from audit.stand_in import mix_hash
+from bench.audit.file_checks import get_block_key
+from bench.audit.findings import Findings
+from bench.audit.record import (
+    ERASING_ACTIONS,
+    NEVER,
+    PACKET_LIFETIME_S,
+    PARTITION_ACTIONS,
+    STOPPING_ACTIONS,
+    Record,
+    Trace,
+)
+from bench.audit.stand_in import mix_hash
 
 CATALOG_LIMIT_S = 30.0
 CATCH_UP_TIMEOUT_S = 10.0

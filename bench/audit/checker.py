@@ -1,12 +1,12 @@
 """Runs all checks on a finished audit. Shares no code with the lab's checker."""
 
-from audit.answer_checks import check_exchanges
-from audit.catalog_checks import check_summaries
-from audit.file_checks import check_block_state, check_files
-from audit.findings import Findings
-from audit.packet_checks import check_packets, check_socket_calls
-from audit.record import ERASING_ACTIONS, Record
-from audit.trace_checks import check_removals, check_traces, read_trace
+from bench.audit.answer_checks import check_exchanges
+from bench.audit.catalog_checks import check_summaries
+from bench.audit.file_checks import check_block_state, check_files
+from bench.audit.findings import Findings
+from bench.audit.packet_checks import check_packets, check_socket_calls
+from bench.audit.record import ERASING_ACTIONS, Record
+from bench.audit.trace_checks import check_removals, check_traces, read_trace
 
 COPY_COUNT = 3
 

@@ -6,9 +6,8 @@ import time
 from contextlib import closing
 from typing import Any
 
-from harness.lab_mesh import TIMEOUT_S
-
-from audit.record import Exchange, Messages
+from bench.audit.record import Exchange, Messages
+from bench.harness.lab_mesh import TIMEOUT_S
 
 
 def send_request(

@@ -9,13 +9,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from harness.lab_mesh import read_peak_rss_bytes
-
-from audit.file_checks import list_block_files
-from audit.forgery import forge_shared_blocks
-from audit.mesh import Mesh
-from audit.record import ERASING_ACTIONS, NEVER, PARTITION_ACTIONS, STOPPING_ACTIONS, Fault, LinkFault
-from audit.relay import BASE_LOSS
+from bench.audit.file_checks import list_block_files
+from bench.audit.forgery import forge_shared_blocks
+from bench.audit.mesh import Mesh
+from bench.audit.record import ERASING_ACTIONS, NEVER, PARTITION_ACTIONS, STOPPING_ACTIONS, Fault, LinkFault
+from bench.audit.relay import BASE_LOSS
+from bench.harness.lab_mesh import read_peak_rss_bytes
 
 FAULT_WEIGHTS = {"kill": 3, "terminate": 1, "wipe": 1, "restore": 1, "pause": 3, "corrupt": 6, "delete": 3}
 WIPED_DIRECTORIES = ("blocks", "state", "records", "templates")

@@ -6,10 +6,10 @@ from pathlib import Path
 from nacl.exceptions import CryptoError
 from nacl.secret import Aead
 
-from audit.answer_checks import list_marked_texts
-from audit.findings import Findings
-from audit.record import CANARY, Record
-from audit.stand_in import STATE_BYTES_PER_TOKEN, compute_template_seeds
+from bench.audit.answer_checks import list_marked_texts
+from bench.audit.findings import Findings
+from bench.audit.record import CANARY, Record
+from bench.audit.stand_in import STATE_BYTES_PER_TOKEN, compute_template_seeds
 
 MAX_RSS_BYTES = 512_000_000
 ENCRYPTED_MAGIC = b"KVME"

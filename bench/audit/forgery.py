@@ -5,7 +5,7 @@ from pathlib import Path
 from blake3 import blake3
 from nacl.signing import SigningKey
 
-from audit.file_checks import get_block_payload, list_block_files
+from bench.audit.file_checks import get_block_payload, list_block_files
 
 KEY_BYTES = 32
 # The magic number, the format version and the header's length.

@@ -4,14 +4,14 @@ import copy
 import dataclasses
 import json
 
-from audit.checker import check_record
-from audit.client import parse_response
-from audit.file_checks import MAX_RSS_BYTES, list_block_files, read_block_file
-from audit.findings import Findings
-from audit.packet_checks import CALLS_FILE_NAME, MAX_PAYLOAD_BYTES
-from audit.record import CANARY, PACKET_LIFETIME_S, Change, Fault, Record, Trace
-from audit.relay import write_packet
-from audit.trace_checks import MAX_CONTACT_COUNT
+from bench.audit.checker import check_record
+from bench.audit.client import parse_response
+from bench.audit.file_checks import MAX_RSS_BYTES, list_block_files, read_block_file
+from bench.audit.findings import Findings
+from bench.audit.packet_checks import CALLS_FILE_NAME, MAX_PAYLOAD_BYTES
+from bench.audit.record import CANARY, PACKET_LIFETIME_S, Change, Fault, Record, Trace
+from bench.audit.relay import write_packet
+from bench.audit.trace_checks import MAX_CONTACT_COUNT
 
 # After all events of the run.
 INJECTED_AT = 1e10

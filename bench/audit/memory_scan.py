@@ -6,7 +6,7 @@ import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-from audit.record import SECRET_PATTERN
+from bench.audit.record import SECRET_PATTERN
 
 LIBRARY_NAME = "log_freed_secrets.so"
 

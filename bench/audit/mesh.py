@@ -10,12 +10,11 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from harness.lab_mesh import parse_metrics, read_url, run_process, wait_until
-
-from audit.memory_scan import MemoryScanner, build_library
-from audit.packet_checks import CALLS_FILE_NAME
-from audit.record import DEFAULT_NEIGHBOR_COUNT, Record
-from audit.relay import Relay
+from bench.audit.memory_scan import MemoryScanner, build_library
+from bench.audit.packet_checks import CALLS_FILE_NAME
+from bench.audit.record import DEFAULT_NEIGHBOR_COUNT, Record
+from bench.audit.relay import Relay
+from bench.harness.lab_mesh import parse_metrics, read_url, run_process, wait_until
 
 SOCKET_CALLS = "connect,sendto,sendmsg,sendmmsg,setsockopt"
 # strace slows a node down, so only this one runs under it.

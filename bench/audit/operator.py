@@ -9,11 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from typing import Any
 
-from harness.lab_mesh import TIMEOUT_S
-
-from audit.faults import MAX_LINK_FAULT_S, FaultInjector
-from audit.mesh import Mesh, run_kvmesh
-from audit.record import NEVER, Change, Observation
+from bench.audit.faults import MAX_LINK_FAULT_S, FaultInjector
+from bench.audit.mesh import Mesh, run_kvmesh
+from bench.audit.record import NEVER, Change, Observation
+from bench.harness.lab_mesh import TIMEOUT_S
 
 # Prompts use this template, which alternates between the record's published_texts.
 TEMPLATE_NAME = "house"

@@ -2,10 +2,10 @@
 
 import re
 
-from audit.file_checks import list_block_files, read_block_file
-from audit.findings import Findings
-from audit.record import CANARY, Record
-from audit.relay import read_packets
+from bench.audit.file_checks import list_block_files, read_block_file
+from bench.audit.findings import Findings
+from bench.audit.record import CANARY, Record
+from bench.audit.relay import read_packets
 
 CALLS_FILE_NAME = "socket-calls.txt"
 MAX_PAYLOAD_BYTES = 1472

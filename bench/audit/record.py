@@ -1,4 +1,4 @@
-"""What an `audit_promises.py` run records. Times are Unix times in seconds."""
+"""What an `bench audit promises` run records. Times are Unix times in seconds."""
 
 import math
 import re

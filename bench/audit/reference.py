@@ -7,10 +7,9 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from harness.lab_mesh import run_process, send_chat, wait_for_endpoint
-
-from audit.answer_checks import format_reference_key
-from audit.record import Record
+from bench.audit.answer_checks import format_reference_key
+from bench.audit.record import Record
+from bench.harness.lab_mesh import run_process, send_chat, wait_for_endpoint
 
 MAX_PROCESS_COUNT = 6
 

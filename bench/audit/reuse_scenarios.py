@@ -5,11 +5,11 @@ import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from audit.catalog_checks import CATALOG_LIMIT_S
-from audit.load import create_text
-from audit.scenario import POLICY_WITHOUT_COPIES, Scenario, create_messages
-from audit.state_scenarios import SAVE_DELAY_S
-from audit.trace_checks import read_trace
+from bench.audit.catalog_checks import CATALOG_LIMIT_S
+from bench.audit.load import create_text
+from bench.audit.scenario import POLICY_WITHOUT_COPIES, Scenario, create_messages
+from bench.audit.state_scenarios import SAVE_DELAY_S
+from bench.audit.trace_checks import read_trace
 
 # Longer than a prompt's computation and the delta that would follow it.
 OBSERVATION_S = 8.0
@@ -87,7 +87,7 @@ def run_copy_scenario(scenario: Scenario) -> None:
     """New texts are used on one node after another, while their copies are computed, staged and saved in groups.
 
     Nodes are killed throughout. Each node also alternates between its texts, marked and pasted, so that it restores
-    them from every tier. The checks are those of `audit_promises.py`, which has their injected violations.
+    them from every tier. The checks are those of `bench audit promises`, which has their injected violations.
     """
     word_count, gap_s = (800, 4.0) if scenario.record.is_stand_in else (300, 7.0)
     deadline = time.time() + 200

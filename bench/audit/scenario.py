@@ -1,4 +1,4 @@
-"""The steps that the scenarios of `audit_features.py` share."""
+"""The steps that the scenarios of `bench audit features` share."""
 
 import json
 import random
@@ -7,14 +7,14 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from audit.client import send_request
-from audit.faults import FaultInjector
-from audit.findings import Findings
-from audit.mesh import Mesh
-from audit.operator import SPREAD_LIMIT_S, Operator
-from audit.record import Exchange, Messages
-from audit.relay import BASE_LOSS
-from audit.stand_in import run_stand_in
+from bench.audit.client import send_request
+from bench.audit.faults import FaultInjector
+from bench.audit.findings import Findings
+from bench.audit.mesh import Mesh
+from bench.audit.operator import SPREAD_LIMIT_S, Operator
+from bench.audit.record import Exchange, Messages
+from bench.audit.relay import BASE_LOSS
+from bench.audit.stand_in import run_stand_in
 
 # With these, only a verifier computes a copy, so the other nodes must fetch.
 POLICY_WITHOUT_COPIES: dict[str, object] = {

@@ -7,12 +7,12 @@ from pathlib import Path
 
 from blake3 import blake3
 
-from audit.catalog_checks import CATALOG_LIMIT_S
-from audit.file_checks import list_block_files
-from audit.forgery import forge_shared_blocks
-from audit.load import create_text
-from audit.scenario import POLICY_WITHOUT_COPIES, Scenario, create_messages
-from audit.state_scenarios import SAVE_DELAY_S, request_marked_text
+from bench.audit.catalog_checks import CATALOG_LIMIT_S
+from bench.audit.file_checks import list_block_files
+from bench.audit.forgery import forge_shared_blocks
+from bench.audit.load import create_text
+from bench.audit.scenario import POLICY_WITHOUT_COPIES, Scenario, create_messages
+from bench.audit.state_scenarios import SAVE_DELAY_S, request_marked_text
 
 # Above the 6,000 s of engine time that background work may spend at once.
 EXHAUSTED_COMPUTE_DEBT_S = 7000

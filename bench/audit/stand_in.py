@@ -2,7 +2,7 @@
 
 from functools import cache
 
-from audit.record import Messages
+from bench.audit.record import Messages
 
 STATE_BYTES_PER_TOKEN = 4096
 MASK = 2**64 - 1

@@ -10,15 +10,15 @@ from functools import partial
 from itertools import product
 from pathlib import Path
 
-from audit.catalog_checks import CATALOG_LIMIT_S
-from audit.file_checks import KEY_OFFSET, KEY_PATH, list_block_files, read_block_file
-from audit.forgery import forge_shared_blocks
-from audit.load import create_text
-from audit.mesh import run_kvmesh
-from audit.record import CANARY
-from audit.scenario import POLICY_WITHOUT_COPIES, Scenario, create_messages
-from audit.stand_in import compute_template_seeds
-from audit.trace_checks import read_trace
+from bench.audit.catalog_checks import CATALOG_LIMIT_S
+from bench.audit.file_checks import KEY_OFFSET, KEY_PATH, list_block_files, read_block_file
+from bench.audit.forgery import forge_shared_blocks
+from bench.audit.load import create_text
+from bench.audit.mesh import run_kvmesh
+from bench.audit.record import CANARY
+from bench.audit.scenario import POLICY_WITHOUT_COPIES, Scenario, create_messages
+from bench.audit.stand_in import compute_template_seeds
+from bench.audit.trace_checks import read_trace
 
 # An origin asks three verifiers in turn.
 ATTESTATION_TIMEOUT_S = 90.0

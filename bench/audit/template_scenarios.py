@@ -5,13 +5,12 @@ import signal
 import threading
 from functools import partial
 
-from harness.lab_mesh import read_url
-
-from audit.load import create_text
-from audit.mesh import run_kvmesh
-from audit.operator import TEMPLATE_NAME
-from audit.scenario import Scenario, create_messages
-from audit.stand_in import run_stand_in
+from bench.audit.load import create_text
+from bench.audit.mesh import run_kvmesh
+from bench.audit.operator import TEMPLATE_NAME
+from bench.audit.scenario import Scenario, create_messages
+from bench.audit.stand_in import run_stand_in
+from bench.harness.lab_mesh import read_url
 
 PAUSE_DURATIONS_S = (2.0, 4.0, 7.0, 12.0, 20.0)
 

@@ -4,9 +4,9 @@ import json
 from collections import defaultdict
 from pathlib import Path
 
-from audit.file_checks import get_block_key
-from audit.findings import Findings
-from audit.record import ERASING_ACTIONS, NEVER, STOPPING_ACTIONS, Fault, Record, Trace, TraceEvent
+from bench.audit.file_checks import get_block_key
+from bench.audit.findings import Findings
+from bench.audit.record import ERASING_ACTIONS, NEVER, STOPPING_ACTIONS, Fault, Record, Trace, TraceEvent
 
 MAX_CONTACT_COUNT = 3
 FALLBACK_LIMIT_S = 2.0

@@ -3,14 +3,14 @@ r"""Runs boxes on separate machines, records what they do, and checks the record
 The scripts need Python 3.11 and PyNaCl. `common` must be the same text on every machine:
 
     kvmesh init --operator-key key && kvmesh invite invitation --operator-key key --join-address 192.0.2.4
-    bench/machines_workload.py workload.jsonl --boxes 51
+    python3 -m bench machines workload workload.jsonl --boxes 51
     common="--binary $(command -v kvmesh) --workload workload.jsonl --origin-unix-s $(date -d '+2 min' +%s)
         --api-key the-key-of-this-test --output-directory records"
-    bench/machines_host.py $common --boxes 0 --invitation invitation --data-directory /mnt/flash \
+    python3 -m bench machines host $common --boxes 0 --invitation invitation --data-directory /mnt/flash \
         --trace-directory traces
-    bench/machines_operator.py $common --operator-key key --invitation invitation \
+    python3 -m bench machines operator $common --operator-key key --invitation invitation \
         --urls http://192.0.2.1:11436 --revoke 51 52
-    bench/machines_checker.py --workload workload.jsonl copies-of-records
+    python3 -m bench machines check --workload workload.jsonl copies-of-records
 
 After a power loss, run that machine's command again. Keep `records` and `traces` on storage that the
 power loss does not affect.

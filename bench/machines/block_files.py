@@ -4,8 +4,8 @@ import json
 from pathlib import Path
 from typing import Any
 
-from audit.file_checks import get_block_key, get_block_payload, read_block_file
-from audit.stand_in import MASK, STATE_BYTES_PER_TOKEN
+from bench.audit.file_checks import get_block_key, get_block_payload, read_block_file
+from bench.audit.stand_in import MASK, STATE_BYTES_PER_TOKEN
 
 
 def has_intact_state(content: bytes, token_count: int) -> bool:

@@ -1,4 +1,4 @@
-"""One box of `machines_host.py`."""
+"""One box of `bench machines host`."""
 
 import json
 import subprocess
@@ -10,11 +10,10 @@ from http.client import HTTPException
 from pathlib import Path
 from typing import Any
 
-from harness.lab_mesh import parse_metrics, read_peak_rss_mb, read_url, run_process, send_chat
-
-from machines.block_files import verify_saved_blocks
-from machines.recorder import ID_LENGTH, Recorder
-from machines.workload_file import WorkloadFile
+from bench.harness.lab_mesh import parse_metrics, read_peak_rss_mb, read_url, run_process, send_chat
+from bench.machines.block_files import verify_saved_blocks
+from bench.machines.recorder import ID_LENGTH, Recorder
+from bench.machines.workload_file import WorkloadFile
 
 # The packets between a box's last sample and a power loss are not counted.
 SAMPLE_INTERVAL_S = 10

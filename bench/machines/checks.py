@@ -1,10 +1,9 @@
 """Checks the promises against the records of a run."""
 
-from audit.findings import Findings
-from audit.record import CANARY
-from audit.stand_in import run_stand_in
-
-from machines.records import Run
+from bench.audit.findings import Findings
+from bench.audit.record import CANARY
+from bench.audit.stand_in import run_stand_in
+from bench.machines.records import Run
 
 # A host and its boxes do not stop at the same instant.
 STOP_TOLERANCE_S = 1

@@ -5,11 +5,10 @@ from collections.abc import Callable
 from itertools import pairwise
 from typing import Any
 
-from workload.records import Record
-from workload.scoring import compute_percentiles
-from workload.ttft_model import estimate_ttft
-
-from machines.records import HostRun, Run
+from bench.machines.records import HostRun, Run
+from bench.workloads.records import Record
+from bench.workloads.scoring import compute_percentiles
+from bench.workloads.ttft_model import estimate_ttft
 
 # A power loss this soon after a save or a confirmation counts as one during it.
 RECENT_S = 2

@@ -1,4 +1,4 @@
-"""The options, clock and record files that `machines_host.py` and `machines_operator.py` have in common."""
+"""The options, clock and record files that `bench machines host` and `bench machines operator` have in common."""
 
 import argparse
 import json
@@ -16,7 +16,7 @@ ID_LENGTH = 8
 def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--binary", type=Path, required=True, help="the kvmesh program")
-    parser.add_argument("--workload", type=Path, required=True, help="a file from machines_workload.py")
+    parser.add_argument("--workload", type=Path, required=True, help="a file from `bench machines workload`")
     parser.add_argument("--origin-unix-s", type=float, required=True, help="time 0 of the workload")
     parser.add_argument("--api-key", required=True, help="the http.api_key of every box")
     parser.add_argument("--output-directory", type=Path, required=True, help="must survive a power loss")

@@ -5,16 +5,15 @@ from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
 
-from workload.records import Record
-
-from machines.workload_file import WorkloadFile
+from bench.machines.workload_file import WorkloadFile
+from bench.workloads.records import Record
 
 # A longer gap between a host's heartbeats is a pause.
 MIN_PAUSE_S = 3
 
 
 class HostRun:
-    """The records of one start of `machines_host.py`."""
+    """The records of one start of `bench machines host`."""
 
     def __init__(self, name: str, records: list[Record]) -> None:
         self.name, self.records = name, records

@@ -2,9 +2,9 @@
 
 from pathlib import Path
 
-from audit.record import CANARY, Messages
-from audit.stand_in import run_stand_in
-from workload.records import Record, load_records
+from bench.audit.record import CANARY, Messages
+from bench.audit.stand_in import run_stand_in
+from bench.workloads.records import Record, load_records
 
 
 class WorkloadFile:

@@ -1,4 +1,4 @@
-//! Compares a state format's output with that of `f16`, for `bench/measure_state_quality.py`.
+//! Compares a state format's output with that of `f16`, for `python3 -m bench measure state-quality`.
 //! Reads one JSON case from standard input, and prints one JSON result.
 
 use std::error::Error;

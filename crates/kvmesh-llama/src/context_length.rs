@@ -8,7 +8,7 @@ pub const MIN_DEFAULT_CONTEXT_TOKENS: usize = 4096;
 /// Holds the prompt of a home with many devices. A longer one would take too long to compute.
 const MAX_DEFAULT_CONTEXT_TOKENS: usize = 8192;
 /// What a box needs besides the weights and the context's state if all its buffers are full, as
-/// `bench/measure_memory.py` prints it.
+/// `python3 -m bench measure memory` prints it.
 const BUFFER_BYTES: u64 = 330_000_000;
 /// For the operating system and the page cache.
 const FREE_MEMORY_SHARE: f64 = 0.25;

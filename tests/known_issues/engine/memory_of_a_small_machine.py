@@ -6,7 +6,7 @@ import sys
 from pathlib import Path
 
 AVAILABLE_BYTES = 427_000_000
-BENCHMARK_PATH = Path(__file__).parents[3] / "bench/measure_memory.py"
+REPOSITORY = Path(__file__).parents[3]
 
 
 def report_invalid_run(*exception):
@@ -25,7 +25,9 @@ cgroup.mkdir()
 try:
     (cgroup / limit_name).write_text(str(AVAILABLE_BYTES))
     options = ["--record-mb=70", f"--cgroup={cgroup}", f"--binary-directory={os.environ['KVMESH_BINARY_DIRECTORY']}"]
-    exit_code = subprocess.run([sys.executable, BENCHMARK_PATH, *options]).returncode
+    exit_code = subprocess.run(
+        [sys.executable, "-m", "bench", "measure", "memory", *options], cwd=REPOSITORY
+    ).returncode
     was_killed = "oom_kill 0" not in (cgroup / events_name).read_text()
 finally:
     cgroup.rmdir()

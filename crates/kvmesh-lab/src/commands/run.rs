@@ -31,7 +31,7 @@ const OUTPUT_BYTES: u64 = 100_000_000;
 
 #[derive(Args)]
 pub struct ReplayOptions {
-    /// A JSON Lines file, such as those of bench/generate_workloads.py
+    /// A JSON Lines file, such as those of `python3 -m bench workloads generate`
     workload: PathBuf,
     /// Receives workload.jsonl, prompts.jsonl, report.json and report.html
     #[arg(long, value_name = "DIRECTORY")]

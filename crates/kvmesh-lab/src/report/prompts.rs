@@ -95,7 +95,7 @@ pub(super) fn sum_prompts_by_tag(evidence: &Evidence) -> BTreeMap<String, Prompt
 
 fn sum_prompts(prompts: &[&PromptEvidence]) -> PromptTotals {
     let ttfts_s = sort_ttfts(prompts.iter().copied());
-    // The nearest-rank method, as in bench/workload/scoring.py.
+    // The nearest-rank method, as in bench/workloads/scoring.py.
     let get_percentile = |percent: usize| ttfts_s[(percent * ttfts_s.len()).div_ceil(100) - 1];
     let mut totals = PromptTotals {
         answered_count: ttfts_s.len(),
