@@ -77,7 +77,7 @@ BUGS = [
     Bug(
         "private keys in summaries",
         "privacy",
-        "kvmesh-node/src/servable_blocks.rs",
+        "kvmesh-node/src/trust/servable_blocks.rs",
         "StoreChange::Added(_) => {}",
         "StoreChange::Added(id) => if IS_MUTATED"
         " { self.send_change(StoreChange::Added(BlockId { scope: Scope::Shared, ..id })) }",
@@ -106,7 +106,7 @@ BUGS = [
     Bug(
         "computing waits for the fetch",
         "fetch_delay",
-        "kvmesh-node/src/prefill.rs",
+        "kvmesh-node/src/prompt/prefill.rs",
         "self.prefiller.env.policy.fetch_mode == FetchMode::Sequential",
         "IS_MUTATED || ORIGINAL",
     ),
@@ -177,14 +177,14 @@ BUGS = [
     Bug(
         "computing stops for 3 s when a fetch is abandoned",
         "slow_fallback",
-        "kvmesh-node/src/prefill.rs",
+        "kvmesh-node/src/prompt/prefill.rs",
         "self.compute_step(buffer).await?;",
         "ORIGINAL if IS_MUTATED && buffer.take_abandoned_flag() { tokio::time::sleep(Duration::from_secs(3)).await; }",
     ),
     Bug(
         "a prompt fails if a cached block is unreadable",
         "unanswered",
-        "kvmesh-node/src/prefill.rs",
+        "kvmesh-node/src/prompt/prefill.rs",
         "let mut read = if self.can_import() {",
         "if IS_MUTATED && let Some(id) = prefiller.cache.find_cached_block(layout, self.get_position())"
         " && prefiller.cache.read_cached_block(&id, priority).await.is_none()"
@@ -194,7 +194,7 @@ BUGS = [
     Bug(
         "every prompt is announced by multicast",
         "broadcast",
-        "kvmesh-node/src/submission.rs",
+        "kvmesh-node/src/prompt/submission.rs",
         "let submitted_at = Instant::now();",
         "ORIGINAL if IS_MUTATED { self.env.platform.socket.send(([224, 0, 0, 1], 1).into(), vec![0].into()); }",
     ),
@@ -229,7 +229,7 @@ BUGS = [
     Bug(
         "later blocks do not inherit signers",
         "wrong_answer",
-        "kvmesh-node/src/sequence.rs",
+        "kvmesh-node/src/scheduling/sequence.rs",
         ".with_provenance(self.get_provenance(id.token_range().end))",
         ".with_provenance(if IS_MUTATED { Provenance::default() } else { self.get_provenance(id.token_range().end) })",
     ),

@@ -17,8 +17,8 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
-use crate::padding::TimePadding;
 use crate::policy::Policy;
+use crate::prompt::padding::TimePadding;
 use crate::status::NodeStatus;
 use crate::summaries::Summaries;
 

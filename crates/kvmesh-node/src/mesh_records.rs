@@ -9,17 +9,17 @@ use kvmesh_net::mesh::{MemberTopic, MeshChange};
 use tokio::sync::mpsc;
 
 use crate::demand::advertisements::Advertisements;
-use crate::demand::certification::Certifier;
 use crate::demand::rendezvous::client::RendezvousClient;
-use crate::demand::verifier::Verifier;
 use crate::environment::Environment;
 use crate::household::Household;
 use crate::placement::pinning::Pinner;
 use crate::placement::planner::Replicator;
 use crate::placement::saver::Saver;
+use crate::scheduling::work_queue::WorkQueue;
 use crate::templates::TemplateRegistry;
 use crate::trust::Trust;
-use crate::work_queue::WorkQueue;
+use crate::trust::certification::Certifier;
+use crate::trust::verifier::Verifier;
 
 #[derive(new)]
 #[allow(clippy::too_many_arguments)]

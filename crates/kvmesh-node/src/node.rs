@@ -14,7 +14,7 @@ use kvmesh_platform::Platform;
 use kvmesh_store::Store;
 use rand::RngExt;
 
-use crate::request::{Completion, CompletionRequest, SubmitError};
+use crate::prompt::request::{Completion, CompletionRequest, SubmitError};
 use crate::startup::{NodeConfig, NodeState};
 use crate::status::{NodeStatus, TemplateStatus};
 use crate::summaries::Summaries;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::request::TokenSources;
+use crate::prompt::request::TokenSources;
 
 /// Totals count from the start of the process.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -14,8 +14,8 @@ use tokio_util::sync::CancellationToken;
 use super::prefixes::Target;
 use super::{Conversation, Household, State};
 use crate::cache::WriteRequest;
-use crate::prefill::{Goal, Prefill};
-use crate::sequence::EngineSequence;
+use crate::prompt::prefill::{Goal, Prefill};
+use crate::scheduling::sequence::EngineSequence;
 
 /// In seconds of engine time: 0.9 % of a day, which the other background work leaves of its 10 %.
 /// The budgets are separate, because other boxes can observe when the shared one is exhausted.

@@ -9,8 +9,8 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::{Conversation, Household, State};
-use crate::prefill::{Goal, Prefill};
-use crate::sequence::{EngineSequence, ReusablePrefix};
+use crate::prompt::prefill::{Goal, Prefill};
+use crate::scheduling::sequence::{EngineSequence, ReusablePrefix};
 
 impl State {
     fn iter_open_conversations(&self) -> impl Iterator<Item = &Conversation> + Clone {

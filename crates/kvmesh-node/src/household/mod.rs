@@ -27,9 +27,9 @@ use self::idle::REBUILD_LIMIT;
 use self::prefixes::{Prefix, PrefixTable, Target, remove_last_word};
 use crate::cache::BlockCache;
 use crate::environment::Environment;
-use crate::jobs::PromptJob;
-use crate::prefill::Prefiller;
-use crate::priority::LONG_ANSWER_TOKENS;
+use crate::prompt::prefill::Prefiller;
+use crate::scheduling::jobs::PromptJob;
+use crate::scheduling::priority::LONG_ANSWER_TOKENS;
 use crate::templates::TemplateRegistry;
 
 const FILE_PATH: &str = "state/household";

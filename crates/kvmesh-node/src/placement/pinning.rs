@@ -12,9 +12,9 @@ use kvmesh_core::template::compute_rank;
 use crate::cache::BlockCache;
 use crate::demand::advertisements::Advertisements;
 use crate::environment::Environment;
-use crate::jobs::{BackgroundJob, Purpose};
+use crate::scheduling::jobs::{BackgroundJob, Purpose};
+use crate::scheduling::work_queue::WorkQueue;
 use crate::templates::TemplateRegistry;
-use crate::work_queue::WorkQueue;
 
 const PINNED_BUDGET_SHARE: f64 = 0.5;
 /// Every box computes and saves a pinned text at once, outside the planner's packet budget.

@@ -22,18 +22,18 @@ use super::eviction::Evictor;
 use super::pinning::Pinner;
 use super::saver::Saver;
 use super::valuation::{CopyGain, Valuation, Valuator};
-use crate::budgets::BackgroundBudgets;
+use crate::background::budgets::BackgroundBudgets;
 use crate::cache::BlockCache;
 use crate::demand::advertisements::Advertisements;
-use crate::demand::certification::Certifier;
 use crate::demand::member_share::MemberShares;
 use crate::demand::pacing::Pacer;
 use crate::demand::rendezvous::client::RendezvousClient;
 use crate::demand::texts::TextExchange;
 use crate::environment::Environment;
-use crate::jobs::{BackgroundJob, Purpose};
+use crate::scheduling::jobs::{BackgroundJob, Purpose};
+use crate::scheduling::work_queue::WorkQueue;
 use crate::templates::TemplateRegistry;
-use crate::work_queue::WorkQueue;
+use crate::trust::certification::Certifier;
 
 /// A copy must be this much more valuable than the blocks that it displaces. The margin over the
 /// factor for admission allows for neighbors' copies that appear meanwhile.

@@ -14,7 +14,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::eviction::Evictor;
-use crate::budgets::BackgroundBudgets;
+use crate::background::budgets::BackgroundBudgets;
 use crate::cache::{BlockCache, WriteRequest};
 use crate::demand::advertisements::Advertisements;
 use crate::demand::pacing::Pacer;

@@ -3,6 +3,7 @@
 pub mod library;
 mod prompts;
 pub mod published;
+pub mod withdrawal;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Deref;

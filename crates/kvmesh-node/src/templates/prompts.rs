@@ -9,7 +9,7 @@ use kvmesh_net::mesh::Mesh;
 
 use super::published::PublishedText;
 use super::{Template, TemplateRegistry};
-use crate::request::SubmitError;
+use crate::prompt::request::SubmitError;
 
 impl TemplateRegistry {
     pub fn lay_out_prompt(

@@ -22,10 +22,10 @@ use tokio::time::timeout;
 
 use super::messages::{Request, Response, STALL_TIMEOUT, SliceRange};
 use crate::cache::BlockCache;
-use crate::demand::certification::Certifier;
 use crate::environment::Environment;
 use crate::templates::TemplateRegistry;
 use crate::trust::Trust;
+use crate::trust::certification::Certifier;
 
 /// The windows of three uploads fit a link's queue, so that summary deltas still get through.
 const MAX_UPLOAD_COUNT: usize = 3;

@@ -4,9 +4,12 @@ pub mod accepted_header;
 mod audit;
 pub mod blocklist;
 mod certificates;
+pub mod certification;
 pub mod evidence;
 mod legacy;
 mod ranking;
+pub mod servable_blocks;
+pub mod verifier;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -18,8 +18,8 @@ use crate::demand::advertisements::Advertisements;
 use crate::demand::advertiser::Advertiser;
 use crate::demand::advertiser::holders::Hint;
 use crate::demand::member_share::MemberShares;
-use crate::demand::verifier::Verifier;
 use crate::environment::Environment;
+use crate::trust::verifier::Verifier;
 
 #[derive(new)]
 pub struct RendezvousServer {

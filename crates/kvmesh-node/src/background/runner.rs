@@ -15,13 +15,13 @@ use kvmesh_platform::ReadPriority;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::budgets::BackgroundBudgets;
+use crate::background::budgets::BackgroundBudgets;
 use crate::cache::{BlockCache, WriteRequest};
 use crate::demand::advertisements::Advertisements;
 use crate::environment::Environment;
-use crate::jobs::{BackgroundJob, Purpose};
-use crate::prefill::{Goal, Prefill, Prefiller};
-use crate::sequence::EngineSequence;
+use crate::prompt::prefill::{Goal, Prefill, Prefiller};
+use crate::scheduling::jobs::{BackgroundJob, Purpose};
+use crate::scheduling::sequence::EngineSequence;
 use crate::templates::TemplateRegistry;
 use crate::trust::Trust;
 

@@ -15,10 +15,10 @@ use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::cache::BlockCache;
-use crate::priority::Progress;
-use crate::prompt_monitor::PromptMonitor;
-use crate::request::{CompletionEvent, TokenSources};
-use crate::sequence::{ReusablePrefix, SuspendedSequence};
+use crate::prompt::monitor::PromptMonitor;
+use crate::prompt::request::{CompletionEvent, TokenSources};
+use crate::scheduling::priority::Progress;
+use crate::scheduling::sequence::{ReusablePrefix, SuspendedSequence};
 use crate::templates::Template;
 use crate::transfer::reorder_buffer::ReorderBuffer;
 use crate::trust::accepted_header::AcceptedHeader;

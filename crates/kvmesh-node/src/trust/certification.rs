@@ -22,20 +22,20 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::advertisements::Advertisements;
-use super::advertiser::Advertiser;
-use super::rendezvous::client::RendezvousClient;
-use super::rendezvous::messages::Reply;
 use super::verifier::Verifier;
-use crate::budgets::BackgroundBudgets;
+use crate::background::budgets::BackgroundBudgets;
+use crate::background::task_set::TaskSet;
 use crate::cache::BlockCache;
+use crate::demand::advertisements::Advertisements;
+use crate::demand::advertiser::Advertiser;
+use crate::demand::rendezvous::client::RendezvousClient;
+use crate::demand::rendezvous::messages::Reply;
 use crate::environment::Environment;
-use crate::jobs::Purpose;
-use crate::task_set::TaskSet;
+use crate::scheduling::jobs::Purpose;
+use crate::scheduling::work_queue::WorkQueue;
 use crate::templates::published::PublishedText;
 use crate::templates::{Template, TemplateRegistry, create_reference};
 use crate::trust::Trust;
-use crate::work_queue::WorkQueue;
 
 /// Added to the expected duration of a verifier's computation: its text pull and a prompt of its own.
 const VERIFICATION_MARGIN: Duration = Duration::from_secs(10);

@@ -16,11 +16,11 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::demand::advertisements::Advertisements;
-use crate::demand::certification::Certifier;
 use crate::demand::pacing::Pacer;
 use crate::environment::Environment;
 use crate::templates::TemplateRegistry;
 use crate::trust::Trust;
+use crate::trust::certification::Certifier;
 
 /// One advertisement or closure can complete the certificates of all boxes at once.
 const ADDITION_JITTER_PER_MEMBER: Duration = Duration::from_millis(10);

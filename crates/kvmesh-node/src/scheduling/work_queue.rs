@@ -12,10 +12,10 @@ use tokio_util::sync::CancellationToken;
 
 use crate::cache::BlockCache;
 use crate::environment::Environment;
-use crate::jobs::{BackgroundJob, PromptJob, Purpose};
-use crate::priority::{MAX_PREEMPTING_TOKENS, Progress, select_next};
-use crate::request::SubmitError;
-use crate::sequence::{ReusablePrefix, count_min_snapshot_tokens};
+use crate::prompt::request::SubmitError;
+use crate::scheduling::jobs::{BackgroundJob, PromptJob, Purpose};
+use crate::scheduling::priority::{MAX_PREEMPTING_TOKENS, Progress, select_next};
+use crate::scheduling::sequence::{ReusablePrefix, count_min_snapshot_tokens};
 use crate::templates::Template;
 use crate::transfer::reorder_buffer::ReorderBuffer;
 

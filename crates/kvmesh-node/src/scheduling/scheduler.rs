@@ -9,14 +9,14 @@ use kvmesh_engine::EngineError;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use crate::answer::{Outcome, PromptRunner};
-use crate::background::JobRunner;
+use crate::background::runner::JobRunner;
 use crate::cache::BlockCache;
 use crate::cache::decoded::SNAPSHOT_TOKENS_PER_DECODED_TOKEN;
 use crate::environment::Environment;
 use crate::household::Household;
-use crate::sequence::EngineSequence;
-use crate::work_queue::{Work, WorkQueue};
+use crate::prompt::answer::{Outcome, PromptRunner};
+use crate::scheduling::sequence::EngineSequence;
+use crate::scheduling::work_queue::{Work, WorkQueue};
 
 /// How long a prompt waits for the previous job's deferred blocks, which are then not saved.
 const DEFERRED_BLOCK_GRACE_PERIOD: Duration = Duration::from_millis(200);

@@ -13,16 +13,16 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::cache::{BlockCache, WriteRequest};
-use crate::demand::certification::Certifier;
 use crate::environment::Environment;
 use crate::household::Household;
-use crate::jobs::{BackgroundJob, PromptJob, Purpose};
-use crate::prefill::{Goal, Prefill, Prefiller, PromptGoal};
-use crate::prompt_monitor::WaitCause;
-use crate::request::{CompletionEvent, FinishReason, TokenSources};
-use crate::sequence::{EngineSequence, ReusablePrefix, SuspendedSequence};
+use crate::prompt::monitor::WaitCause;
+use crate::prompt::prefill::{Goal, Prefill, Prefiller, PromptGoal};
+use crate::prompt::request::{CompletionEvent, FinishReason, TokenSources};
+use crate::scheduling::jobs::{BackgroundJob, PromptJob, Purpose};
+use crate::scheduling::sequence::{EngineSequence, ReusablePrefix, SuspendedSequence};
+use crate::scheduling::work_queue::WorkQueue;
 use crate::trust::Trust;
-use crate::work_queue::WorkQueue;
+use crate::trust::certification::Certifier;
 
 /// How often a prefill compares itself with the waiting prompts, while there are any.
 const PREEMPTION_CHECK_INTERVAL: Duration = Duration::from_millis(100);

@@ -8,11 +8,11 @@ use tokio::sync::Notify;
 
 use crate::environment::Environment;
 use crate::household::Household;
-use crate::jobs::Purpose;
 use crate::placement::pinning::Pinner;
+use crate::scheduling::jobs::Purpose;
+use crate::scheduling::work_queue::WorkQueue;
 use crate::templates::{Template, TemplateRegistry};
 use crate::trust::Trust;
-use crate::work_queue::WorkQueue;
 
 /// Each pass tokenizes the marked texts, and the store reports blocks for minutes after a start.
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(1);

@@ -10,14 +10,14 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::environment::Environment;
-use crate::fetch::{Fetch, Fetcher};
 use crate::household::Household;
-use crate::jobs::{JobState, PromptJob};
-use crate::prompt_monitor::PromptMonitor;
-use crate::request::{Completion, CompletionRequest, SubmitError};
+use crate::prompt::fetch::{Fetch, Fetcher};
+use crate::prompt::monitor::PromptMonitor;
+use crate::prompt::request::{Completion, CompletionRequest, SubmitError};
+use crate::scheduling::jobs::{JobState, PromptJob};
+use crate::scheduling::work_queue::WorkQueue;
 use crate::templates::TemplateRegistry;
 use crate::transfer::reorder_buffer::{BufferedBytes, ReorderBuffer};
-use crate::work_queue::WorkQueue;
 
 #[derive(new)]
 pub struct Submitter {

@@ -10,8 +10,8 @@ use crate::cache::BlockCache;
 use crate::demand::advertiser::Advertiser;
 use crate::demand::rendezvous::client::RendezvousClient;
 use crate::environment::Environment;
+use crate::scheduling::work_queue::WorkQueue;
 use crate::templates::TemplateRegistry;
-use crate::work_queue::WorkQueue;
 
 #[derive(new)]
 pub struct Withdrawer {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio_util::sync::DropGuard;
 
-use crate::prompt_monitor::PromptMonitor;
+use crate::prompt::monitor::PromptMonitor;
 
 #[derive(Clone, Debug)]
 pub struct CompletionRequest {

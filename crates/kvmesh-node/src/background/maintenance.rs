@@ -9,18 +9,18 @@ use kvmesh_platform::{HeaderOrder, StateFile, retry_until_success};
 use kvmesh_store::Store;
 use rand::RngExt;
 
-use crate::budgets::{BackgroundBudgets, Spending};
+use crate::background::budgets::{BackgroundBudgets, Spending};
 use crate::cache::BlockCache;
 use crate::cache::usage::UsageTable;
 use crate::demand::advertiser::Advertiser;
 use crate::demand::advertiser::table::RendezvousTable;
-use crate::demand::certification::Certifier;
 use crate::demand::rendezvous::client::RendezvousClient;
 use crate::environment::Environment;
 use crate::placement::eviction::Evictor;
 use crate::placement::pinning::Pinner;
 use crate::templates::TemplateRegistry;
 use crate::trust::Trust;
+use crate::trust::certification::Certifier;
 
 const STATE_FILE: StateFile = StateFile {
     path: "state/node",

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::environment::Environment;
-use crate::jobs::Purpose;
+use crate::scheduling::jobs::Purpose;
+use crate::scheduling::work_queue::WorkQueue;
 use crate::templates::TemplateRegistry;
-use crate::work_queue::WorkQueue;
 
 /// In this time the background budget regains about one template's computation.
 const PASS_INTERVAL: Duration = Duration::from_secs(1800);

@@ -11,17 +11,17 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_core::template::TemplateVersion;
 use tokio::time::sleep;
 
-use super::advertiser::Advertiser;
-use super::member_share::MemberShares;
-use super::texts::TextExchange;
-use crate::budgets::BackgroundBudgets;
+use crate::background::budgets::BackgroundBudgets;
+use crate::background::task_set::TaskSet;
+use crate::demand::advertiser::Advertiser;
+use crate::demand::member_share::MemberShares;
+use crate::demand::texts::TextExchange;
 use crate::environment::Environment;
-use crate::jobs::Purpose;
-use crate::task_set::TaskSet;
+use crate::scheduling::jobs::Purpose;
+use crate::scheduling::work_queue::WorkQueue;
 use crate::templates::TemplateRegistry;
 use crate::transfer::download::download_headers;
 use crate::trust::Trust;
-use crate::work_queue::WorkQueue;
 
 /// Per peer, because a request with any invalid signature costs a tokenization and a connection.
 const EVIDENCE_INTERVAL: Duration = Duration::from_secs(5);

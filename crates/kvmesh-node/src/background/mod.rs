@@ -1,0 +1,6 @@
+//! Work that no prompt waits for, and its budgets.
+
+pub mod budgets;
+pub mod maintenance;
+pub mod runner;
+pub mod task_set;

@@ -1,0 +1,10 @@
+//! A prompt's path, from its submission to its last token.
+
+pub mod answer;
+pub mod fetch;
+pub mod locator;
+pub mod monitor;
+pub mod padding;
+pub mod prefill;
+pub mod request;
+pub mod submission;
