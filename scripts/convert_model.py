@@ -1,4 +1,4 @@
-"""Convert SmolLM2-135M-Instruct to a Q8_0 GGUF file without torch. Run by get-model.sh."""
+"""Convert SmolLM2 or granite-4.0-350m to a Q8_0 GGUF file without torch. Run by get-model.sh."""
 
 import argparse
 import json
@@ -16,6 +16,8 @@ REPOSITORY_ID = "HuggingFaceTB/SmolLM2-135M-Instruct"
 # A longer HF_HUB_ETAG_TIMEOUT in the environment overflows the HTTP client's call of epoll.
 MAX_TIMEOUT_S = 86_400
 Q8_0 = gguf.GGMLQuantizationType.Q8_0
+# llama.cpp's architecture and pre-tokenizer for each model_type. granite-4.0-350m has only dense attention layers.
+MODEL_TYPES = {"llama": ("llama", "smollm"), "granitemoehybrid": ("granite", "dbrx")}
 
 
 def read_json(path: Path) -> Any:
@@ -57,40 +59,69 @@ def add_hyperparameters(writer: gguf.GGUFWriter, config: dict[str, Any]) -> None
     writer.add_eos_token_id(config["eos_token_id"])
 
 
-def add_tokenizer(writer: gguf.GGUFWriter, source_directory: Path) -> None:
+def add_granite_hyperparameters(writer: gguf.GGUFWriter, config: dict[str, Any]) -> None:
+    add_hyperparameters(writer, config | {"intermediate_size": config["shared_intermediate_size"]})
+    writer.add_vocab_size(config["vocab_size"])
+    writer.add_attention_scale(config["attention_multiplier"])
+    writer.add_embedding_scale(config["embedding_multiplier"])
+    writer.add_residual_scale(config["residual_multiplier"])
+    writer.add_logit_scale(config["logits_scaling"])
+
+
+def add_tokenizer(writer: gguf.GGUFWriter, source_directory: Path, pre_tokenizer: str) -> None:
     tokenizer = read_json(source_directory / "tokenizer.json")
-    vocabulary = tokenizer["model"]["vocab"]
+    added_tokens = tokenizer["added_tokens"]
+    vocabulary = tokenizer["model"]["vocab"] | {token["content"]: token["id"] for token in added_tokens}
     tokens = sorted(vocabulary, key=vocabulary.get)
-    control_tokens = {token["content"] for token in tokenizer["added_tokens"] if token["special"]}
+    added_types = {
+        token["content"]: gguf.TokenType.CONTROL if token["special"] else gguf.TokenType.USER_DEFINED
+        for token in added_tokens
+    }
     merges = tokenizer["model"]["merges"]
     writer.add_tokenizer_model("gpt2")
-    writer.add_tokenizer_pre("smollm")
+    writer.add_tokenizer_pre(pre_tokenizer)
     writer.add_token_list(tokens)
-    writer.add_token_types(
-        [gguf.TokenType.CONTROL if token in control_tokens else gguf.TokenType.NORMAL for token in tokens]
-    )
+    writer.add_token_types([added_types.get(token, gguf.TokenType.NORMAL) for token in tokens])
     writer.add_token_merges([merge if isinstance(merge, str) else " ".join(merge) for merge in merges])
     writer.add_add_bos_token(False)
-    writer.add_chat_template(read_json(source_directory / "tokenizer_config.json")["chat_template"])
+    writer.add_chat_template(
+        read_json(source_directory / "tokenizer_config.json").get("chat_template")
+        or (source_directory / "chat_template.jinja").read_text()
+    )
+
+
+def read_llama_tensors(path: Path, config: dict[str, Any]) -> Iterator[tuple[str, NDArray[np.float32]]]:
+    """Yield the tensors of the configured layers, with Llama's names and llama.cpp's order of rows."""
+    for name, weights in read_tensors(path):
+        if name.startswith("model.layers.") and int(name.split(".")[2]) >= config["num_hidden_layers"]:
+            continue
+        if name.endswith("q_proj.weight"):
+            yield name, interleave_rope_rows(weights, config["num_attention_heads"])
+        elif name.endswith("k_proj.weight"):
+            yield name, interleave_rope_rows(weights, config["num_key_value_heads"])
+        elif "shared_mlp.input_linear" in name:
+            for part, half in zip(["gate", "up"], np.split(weights, 2), strict=True):
+                yield name.replace("shared_mlp.input_linear", f"mlp.{part}_proj"), half
+        else:
+            yield name.replace("shared_mlp.output_linear", "mlp.down_proj"), weights
 
 
 def convert_model(repository_id: str, output_path: Path, layer_count: int | None) -> None:
     constants.HF_HUB_ETAG_TIMEOUT = min(constants.HF_HUB_ETAG_TIMEOUT, MAX_TIMEOUT_S)
-    source_directory = Path(snapshot_download(repository_id, allow_patterns=["*.json", "model.safetensors"]))
+    file_patterns = ["*.json", "*.jinja", "model.safetensors"]
+    source_directory = Path(snapshot_download(repository_id, allow_patterns=file_patterns))
     config = read_json(source_directory / "config.json")
     config["num_hidden_layers"] = layer_count or config["num_hidden_layers"]
-    writer = gguf.GGUFWriter(output_path, "llama")
+    architecture, pre_tokenizer = MODEL_TYPES[config["model_type"]]
+    writer = gguf.GGUFWriter(output_path, architecture)
     writer.add_name(repository_id.split("/")[1])
-    add_hyperparameters(writer, config)
-    add_tokenizer(writer, source_directory)
+    if architecture == "granite":
+        add_granite_hyperparameters(writer, config)
+    else:
+        add_hyperparameters(writer, config)
+    add_tokenizer(writer, source_directory, pre_tokenizer)
     name_map = gguf.get_tensor_name_map(gguf.MODEL_ARCH.LLAMA, config["num_hidden_layers"])
-    for name, weights in read_tensors(source_directory / "model.safetensors"):
-        if name.startswith("model.layers.") and int(name.split(".")[2]) >= config["num_hidden_layers"]:
-            continue
-        if name.endswith("q_proj.weight"):
-            weights = interleave_rope_rows(weights, config["num_attention_heads"])
-        elif name.endswith("k_proj.weight"):
-            weights = interleave_rope_rows(weights, config["num_key_value_heads"])
+    for name, weights in read_llama_tensors(source_directory / "model.safetensors", config):
         gguf_name = name_map.get_name(name, try_suffixes=(".weight",))
         if gguf_name is None:
             raise ValueError(f"tensor {name} has no GGUF name")
@@ -108,6 +139,8 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output_path", type=Path)
     parser.add_argument("--layer-count", type=int, help="keep only the first layers, for tests on emulated CPUs")
-    parser.add_argument("--repository", default=REPOSITORY_ID, help="another size of SmolLM2 on Hugging Face")
+    parser.add_argument(
+        "--repository", default=REPOSITORY_ID, help="another size of SmolLM2, or ibm-granite/granite-4.0-350m"
+    )
     arguments = parser.parse_args()
     convert_model(arguments.repository, arguments.output_path, arguments.layer_count)
