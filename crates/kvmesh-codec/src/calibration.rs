@@ -4,11 +4,11 @@ use bytes::Bytes;
 use safetensors::{Dtype, SafeTensorError, SafeTensors};
 
 use crate::Codec;
-use crate::entropy::{EntropyModel, LEVEL_COUNT, TableSelection};
+use crate::entropy::{EntropyModel, TableSelection};
 use crate::kernel::PANEL_COLUMNS;
 use crate::layer::Layer;
 use crate::matrix::{DenseMatrix, Matrix};
-use crate::symbol_table::{MAX_SYMBOL_COUNT, SymbolTable};
+use crate::symbol_table::{LEVEL_COUNT, MAX_SYMBOL_COUNT, SymbolTable};
 
 const FORMAT_VERSION: i32 = 1;
 /// A code takes at most 28 bits, so a record's word count fits into 16 bits.

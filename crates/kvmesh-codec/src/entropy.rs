@@ -13,9 +13,8 @@ use constriction::stream::stack::DefaultAnsCoder;
 
 use crate::MalformedRecord;
 use crate::stack_reader::StackReader;
-use crate::symbol_table::{SymbolTable, push_integer};
+use crate::symbol_table::{LEVEL_COUNT, SymbolTable, push_integer};
 
-pub const LEVEL_COUNT: usize = 16;
 const LENGTH_BYTES: usize = size_of::<u16>();
 const WORD_BYTES: usize = size_of::<u32>();
 

@@ -2,23 +2,15 @@
 //! codes are.
 
 use std::array::from_fn;
-use std::ops::Range;
 
-use crate::kernel::{GROUP_PAIRS, Kernel, NarrowGroup, TILE_TOKENS, WideGroup, slice_tile};
+use crate::kernel::{
+    GROUP_PAIRS, Kernel, NarrowGroup, Segment, TILE_TOKENS, WideGroup, slice_tile,
+};
 
 /// AVX2 saturates the sum of two products with unsigned 8-bit weights.
 const MAX_GROUP_MAGNITUDE: u16 = 127;
 /// Keeps a sum of products with signed 8-bit weights within 16 bits.
 const MAX_SEGMENT_MAGNITUDE: u16 = 255;
-
-/// Consecutive groups of channels whose products have 16-bit sums.
-pub struct Segment {
-    pub groups: Range<usize>,
-    /// The sum of each token's inputs.
-    pub input_sums: [i16; TILE_TOKENS],
-    /// The sum of each token's absolute inputs.
-    magnitudes: [u16; TILE_TOKENS],
-}
 
 /// A tile's channels are a prefix with large inputs, segments with small ones, and zeros.
 pub struct TileSplit {

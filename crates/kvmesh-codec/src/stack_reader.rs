@@ -4,8 +4,7 @@
 //! marks the stacks that need a word in a bit mask, and refills them after each pass.
 
 use crate::MalformedRecord;
-use crate::entropy::LEVEL_COUNT;
-use crate::symbol_table::{ESCAPE_CODE, PRECISION, SymbolTable};
+use crate::symbol_table::{ESCAPE_CODE, LEVEL_COUNT, PRECISION, SymbolTable};
 
 /// A smaller state takes the next word, if there is one.
 const MIN_STATE: u64 = 1 << u32::BITS;

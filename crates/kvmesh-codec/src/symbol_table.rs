@@ -7,6 +7,8 @@ use constriction::stream::Encode;
 use constriction::stream::model::{EncoderModel, EntropyModel, SmallUniformModel};
 use constriction::stream::stack::DefaultAnsCoder;
 
+/// The classes of a row's magnitude, each of which has its own tables.
+pub const LEVEL_COUNT: usize = 16;
 pub const MAX_SYMBOL_COUNT: usize = 256;
 pub const PRECISION: usize = 12;
 const BUCKET_QUANTILES: usize = 8;

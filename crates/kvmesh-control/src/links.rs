@@ -17,8 +17,9 @@ use tokio::time::Instant;
 
 use crate::backoff::Backoff;
 use crate::peers::PeerTable;
-use crate::push::MIN_GOSSIP_MEMBER_COUNT;
 
+/// In a smaller mesh, every link is affordable, and the next push may be hours away.
+pub const MIN_GOSSIP_MEMBER_COUNT: usize = 200;
 /// Besides the successor. The members with the shortest round trips replace missing nearby peers.
 pub const NEARBY_LINK_COUNT: usize = 3;
 const FALLBACK_LINK_COUNT: usize = 2;

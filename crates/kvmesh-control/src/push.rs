@@ -11,7 +11,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
-use crate::links::{Link, LinkTable};
+use crate::links::{Link, LinkTable, MIN_GOSSIP_MEMBER_COUNT};
 use crate::peers::PeerStatus;
 use crate::protocol::{
     Announcement, MAX_ANNOUNCEMENT_BYTES, MAX_ANNOUNCEMENT_COUNT, MAX_CHUNK_BYTES, Request,
@@ -50,8 +50,6 @@ const BURST_DISTANT_PUSH_DELAY: Duration = Duration::from_secs(20);
 /// the others. Most boxes have it within seconds, for half the packets of using every link.
 /// See journal/control-traffic.md.
 const GOSSIP_FANOUT: usize = 2;
-/// In a smaller mesh, every link is affordable, and the next push may be hours away.
-pub const MIN_GOSSIP_MEMBER_COUNT: usize = 200;
 /// An immediate record crosses all links within a second, before any box has measured a delay. On
 /// slow links, larger copies of it fill the queues for 10 s.
 const MAX_IMMEDIATE_INLINE_BYTES: usize = 600;

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::digest::Digest;
 use crate::identity::{KeyPair, NodeId, Signature};
-use crate::key::{BlockId, BlockKey, KeyHash};
-use crate::template::{MAX_TEMPLATE_BLOCKS, compute_rank};
+use crate::key::{BlockId, BlockKey, KeyHash, MAX_TEMPLATE_BLOCKS};
+use crate::rank::compute_rank;
 
 /// A holder asks this many ranks in turn, so that a failed verifier costs only time.
 pub const ASKED_VERIFIER_COUNT: usize = 3;

@@ -11,6 +11,8 @@ use crate::digest::{Fingerprint, define_identifier};
 
 /// Tokens in a full block. Only full blocks are parents; a shorter block is a leaf.
 pub const BLOCK_TOKENS: usize = 256;
+/// Allows contexts of 32,768 tokens.
+pub const MAX_TEMPLATE_BLOCKS: usize = 128;
 const PROVISIONAL_KEY_SUFFIX: [u8; 8] = [0; 8];
 
 define_identifier! {

@@ -19,6 +19,7 @@ pub mod layout;
 pub mod memo;
 pub mod path;
 pub mod placement;
+pub mod rank;
 pub mod signed_prefix;
 pub mod template;
 pub mod trace;

@@ -1,7 +1,8 @@
 //! Predicts what a copy of a block saves this box and its neighbors. See journal/planner.md.
 
 use crate::identity::NodeId;
-use crate::template::{TemplateId, compute_rank};
+use crate::rank::compute_rank;
+use crate::template::TemplateId;
 
 /// For placement and for fetching.
 pub const WAIT_COST_EXPONENT: i32 = 5;

@@ -6,13 +6,11 @@ use crate::attestation::Attestation;
 use crate::codec::encode;
 use crate::digest::{Digest, Fingerprint};
 use crate::identity::NodeId;
-use crate::key::{BLOCK_TOKENS, KeyHash};
+use crate::key::{BLOCK_TOKENS, KeyHash, MAX_TEMPLATE_BLOCKS};
 use crate::layout::Layout;
 
 /// No verifier can pull a longer marked text, so its state stays on the box that computed it.
 pub const MAX_TEMPLATE_TEXT_BYTES: usize = 60_000;
-/// Allows contexts of 32,768 tokens.
-pub const MAX_TEMPLATE_BLOCKS: usize = 128;
 /// A rendezvous box's count cannot be checked, so the weight of one template is limited, and so is
 /// what all templates of one box add to the total.
 pub const MAX_USE_COUNT: f32 = 4096.0;
@@ -117,9 +115,4 @@ impl Advertisement {
             (*key_hash, end - start.max(published), end - start)
         })
     }
-}
-
-/// Orders boxes differently for each template (rendezvous hashing). The lowest comes first.
-pub fn compute_rank(template_id: &TemplateId, node: &NodeId) -> [u8; 32] {
-    blake3::keyed_hash(&template_id.0, &node.0).into()
 }

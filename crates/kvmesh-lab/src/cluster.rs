@@ -19,7 +19,7 @@ use kvmesh_sim::MacConfig;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::links::Routing;
+use crate::links::{Routing, TrafficCounters};
 use crate::policy::LabPolicy;
 use crate::workload::{LinkFault, Publication, Scenario};
 
@@ -167,32 +167,6 @@ pub struct Answer {
     pub text: String,
     pub first_token_time: Instant,
     pub sources: TokenSources,
-}
-
-/// The emulator's cumulative counts. A packet counts once, however many hops it takes, and its bytes
-/// include the IP and UDP headers.
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
-pub struct TrafficCounters {
-    pub control_packets: u64,
-    pub control_bytes: u64,
-    pub block_packets: u64,
-    pub block_bytes: u64,
-    /// Packets to a broadcast or multicast address, or to any other address that is not a node's.
-    pub broadcast_packets: u64,
-    /// The mesh-wide requests of path discovery.
-    pub path_floods: u64,
-    /// The sum of the durations of all frames, on every hop.
-    pub airtime_s: f64,
-    /// By node index.
-    pub nodes: Vec<NodeTraffic>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
-pub struct NodeTraffic {
-    /// Of packets that the node originated.
-    pub sent_bytes: u64,
-    /// The time in which control frames occupied the medium around the node.
-    pub control_airtime_s: f64,
 }
 
 /// Cumulative control packets by the name of a datagram service, and under `streams` and `other`.

@@ -11,7 +11,8 @@ use kvmesh_core::trace::Event;
 use kvmesh_node::TokenSources;
 use serde::Serialize;
 
-use crate::cluster::{ChatRequest, ModelVariant, ServicePackets, TrafficCounters};
+use crate::cluster::{ChatRequest, ModelVariant, ServicePackets};
+use crate::links::TrafficCounters;
 use crate::real_model::RealModel;
 use crate::workload::{Fault, Publication};
 

@@ -4,7 +4,6 @@ use kvmesh_net::transport::{TrafficClass, classify_packet};
 use kvmesh_sim::{Counters, HwmpConfig, LinkConfig};
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::{NodeTraffic, TrafficCounters};
 use crate::workload::{LinkFault, Scenario};
 
 pub(crate) const CONTROL_CLASS: usize = 0;
@@ -30,6 +29,32 @@ impl Routing {
             Self::HwmpDefaults => Some(HwmpConfig::LINUX_DEFAULTS),
         }
     }
+}
+
+/// The emulator's cumulative counts. A packet counts once, however many hops it takes, and its bytes
+/// include the IP and UDP headers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct TrafficCounters {
+    pub control_packets: u64,
+    pub control_bytes: u64,
+    pub block_packets: u64,
+    pub block_bytes: u64,
+    /// Packets to a broadcast or multicast address, or to any other address that is not a node's.
+    pub broadcast_packets: u64,
+    /// The mesh-wide requests of path discovery.
+    pub path_floods: u64,
+    /// The sum of the durations of all frames, on every hop.
+    pub airtime_s: f64,
+    /// By node index.
+    pub nodes: Vec<NodeTraffic>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct NodeTraffic {
+    /// Of packets that the node originated.
+    pub sent_bytes: u64,
+    /// The time in which control frames occupied the medium around the node.
+    pub control_airtime_s: f64,
 }
 
 pub fn create_link_config(scenario: &Scenario) -> LinkConfig {

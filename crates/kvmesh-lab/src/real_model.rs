@@ -1,4 +1,4 @@
-//! A GGUF model in place of the stand-in: its words for a workload, and its reference answers.
+//! A GGUF model in place of the stand-in, and its words for a workload.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -6,22 +6,21 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use futures::future::try_join_all;
 use kvmesh::config::{Config, MIN_DEFAULT_CONTEXT_TOKENS};
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_engine::{Model, Prompt, Tokenizer};
 
-use crate::commands::CALIBRATION_TEXT;
-use crate::evidence::PromptEvidence;
-use crate::replay::compare_answer;
 use crate::workload::{EventKind, FaultAction, WORD_LETTERS, Workload, replace_words};
+
+/// An English house text of about 1,000 tokens.
+pub const CALIBRATION_TEXT: &str = include_str!("calibration_text.txt");
 
 /// Keeps different texts from sharing more than a few leading tokens.
 const MIN_WORD_COUNT: usize = 16;
 
 #[derive(Clone)]
 pub struct RealModel {
-    config: Config,
+    pub config: Config,
     pub fingerprint: Fingerprint,
     pub tokenizer: Arc<dyn Tokenizer>,
     /// Of one engine: its weights, and the state of a full context.
@@ -101,25 +100,5 @@ impl RealModel {
             words.len()
         );
         Ok(words.into_iter().collect())
-    }
-
-    /// Sets `is_identical` of every answered prompt, with up to `engine_count` engines at once.
-    pub async fn compare_answers(
-        &self,
-        prompts: &mut [PromptEvidence],
-        engine_count: usize,
-    ) -> Result<()> {
-        let share_length = prompts.len().div_ceil(engine_count).max(1);
-        let compare_share = async |share: &mut [PromptEvidence]| {
-            let config = self.config.clone();
-            let load_model = move || kvmesh::load_model(&config);
-            let mut model = tokio::task::spawn_blocking(load_model).await??;
-            for prompt in share {
-                compare_answer(&mut model, prompt).await?;
-            }
-            anyhow::Ok(())
-        };
-        try_join_all(prompts.chunks_mut(share_length).map(compare_share)).await?;
-        Ok(())
     }
 }

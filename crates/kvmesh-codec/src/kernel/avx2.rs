@@ -4,8 +4,9 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{GROUP_PAIRS, Kernel, NarrowGroup, Sums, TILE_TOKENS, Tile, WeightGroup, WideGroup};
-use crate::segment::Segment;
+use super::interface::{
+    GROUP_PAIRS, Kernel, NarrowGroup, Segment, Sums, TILE_TOKENS, Tile, WeightGroup, WideGroup,
+};
 
 /// One step's weights, or one token's sums.
 type Vectors = [__m256i; 2];

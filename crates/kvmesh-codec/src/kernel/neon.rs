@@ -4,11 +4,10 @@ use std::arch::aarch64::*;
 
 use bytemuck::cast;
 
-use super::{
-    GROUP_CHANNELS, GROUP_PAIRS, Kernel, NarrowGroup, Sums, TILE_TOKENS, Tile, WeightGroup,
-    WideGroup,
+use super::interface::{
+    GROUP_CHANNELS, GROUP_PAIRS, Kernel, NarrowGroup, Segment, Sums, TILE_TOKENS, Tile,
+    WeightGroup, WideGroup,
 };
-use crate::segment::Segment;
 
 type WideRow = [int16x8_t; 2];
 type RowPair = [int8x16_t; 2];

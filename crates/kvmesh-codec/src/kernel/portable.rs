@@ -2,10 +2,9 @@
 
 use std::array::from_fn;
 
-use super::{
-    GROUP_CHANNELS, Kernel, NarrowGroup, PANEL_COLUMNS, Sums, Tile, WeightGroup, WideGroup,
+use super::interface::{
+    GROUP_CHANNELS, Kernel, NarrowGroup, PANEL_COLUMNS, Segment, Sums, Tile, WeightGroup, WideGroup,
 };
-use crate::segment::Segment;
 
 type Rows = [[i16; PANEL_COLUMNS]; GROUP_CHANNELS];
 

@@ -6,8 +6,9 @@ use std::arch::asm;
 
 use bytemuck::cast;
 
-use super::{Kernel, NarrowGroup, Sums, TILE_TOKENS, Tile, WeightGroup, WideGroup};
-use crate::segment::Segment;
+use super::interface::{
+    Kernel, NarrowGroup, Segment, Sums, TILE_TOKENS, Tile, WeightGroup, WideGroup,
+};
 
 /// By four rows, and by four columns. Each 32-bit lane has one column's rows.
 type Quads = [[int8x16_t; 4]; 4];

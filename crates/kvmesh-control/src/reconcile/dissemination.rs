@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::local_period::select_direct_peers;
 use super::sampling::{ReconcilerInput, Sampling, Transmit};
-use crate::push::MIN_GOSSIP_MEMBER_COUNT;
+use crate::links::MIN_GOSSIP_MEMBER_COUNT;
 
 /// Lets the pushes deliver a revocation to most boxes first, and spreads the boxes' requests.
 const DELAY_PER_MEMBER: Duration = Duration::from_millis(17);

@@ -22,7 +22,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
-use crate::push::MIN_GOSSIP_MEMBER_COUNT;
+use crate::links::MIN_GOSSIP_MEMBER_COUNT;
 use dissemination::Dissemination;
 pub use gate::RevocationSyncGate;
 pub use local_period::select_direct_peers;

@@ -15,8 +15,7 @@ use super::gate::{CATCH_UP_TIMEOUT, RevocationSyncGate, SYNCED_PEER_COUNT};
 use super::local_period::{LOCAL_PERIOD, LocalPeriod, select_direct_peers};
 use super::sampling::{ReconcilerInput, SAMPLING_DURATION, Sampling, Transmit};
 use crate::backoff::Backoff;
-use crate::links::NEARBY_LINK_COUNT;
-use crate::push::MIN_GOSSIP_MEMBER_COUNT;
+use crate::links::{MIN_GOSSIP_MEMBER_COUNT, NEARBY_LINK_COUNT};
 
 /// In a larger mesh, a starting box waits for its neighbors, because other members are distant.
 pub const MAX_SMALL_MESH_MEMBER_COUNT: usize = 25;

@@ -10,12 +10,13 @@ use kvmesh_node::TokenSources;
 use kvmesh_store::format::FileName;
 
 use super::check_promises;
-use crate::cluster::{ChatRequest, ClusterSettings, ModelVariant, TrafficCounters};
+use crate::cluster::{ChatRequest, ClusterSettings, ModelVariant};
 use crate::evidence::ViolationKind::*;
 use crate::evidence::{
     BlockFile, CorruptedFile, DiskListing, Evidence, PromptEvidence, PromptOutcome, Timed,
     ViolationKind,
 };
+use crate::links::TrafficCounters;
 use crate::policy::LabPolicy;
 use crate::workload::{Fault, FaultAction, LinkFault, Scenario, Topology};
 

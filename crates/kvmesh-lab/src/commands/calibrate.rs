@@ -18,8 +18,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::files::{read_text_file, write_file};
 
-/// An English house text of about 1,000 tokens.
-pub const CALIBRATION_TEXT: &str = include_str!("calibration_text.txt");
+use crate::real_model::CALIBRATION_TEXT;
+
 /// The sequential read rate of an SD card.
 const FLASH_READ_BYTES_PER_S: f64 = 20e6;
 

@@ -19,7 +19,6 @@ use kvmesh_engine::EngineProfile;
 use kvmesh_net::neighbors::NeighborConfig;
 use tokio::runtime::{Builder, Runtime};
 
-pub(crate) use self::calibrate::CALIBRATION_TEXT;
 use crate::cluster::ClusterSettings;
 use crate::links::Routing;
 use crate::policy::{LabPolicy, apply_overrides};

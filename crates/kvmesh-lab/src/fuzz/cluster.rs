@@ -25,10 +25,9 @@ use super::revoked_contact::ContactChecker;
 use super::serving::{PROBE_PERIOD_S, Probe, probe_holders};
 use super::signature_delay::{UsedBlock, list_used_blocks};
 use crate::checker::Timeline;
-use crate::cluster::{
-    Answer, ChatRequest, Cluster, ClusterSettings, ModelVariant, TrafficCounters,
-};
+use crate::cluster::{Answer, ChatRequest, Cluster, ClusterSettings, ModelVariant};
 use crate::evidence::{Evidence, PromptEvidence, Timed};
+use crate::links::TrafficCounters;
 use crate::simulation::SimulatedCluster;
 use crate::workload::{LinkFault, Publication};
 

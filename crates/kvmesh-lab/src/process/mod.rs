@@ -30,9 +30,10 @@ use self::node::NodeProcess;
 pub use self::port::PortReservation;
 use crate::cluster::{
     Answer, CACHE_DIRECTORIES, ChatRequest, Cluster, ClusterSettings, IDENTITY_DIRECTORIES,
-    ModelVariant, QUEUE_CAPACITY, TrafficCounters, wait_until_mesh_is_idle,
+    ModelVariant, QUEUE_CAPACITY, wait_until_mesh_is_idle,
 };
 use crate::files::write_file;
+use crate::links::TrafficCounters;
 use crate::policy::LabPolicy;
 use crate::relay::Relay;
 use crate::workload::{LinkFault, Publication};

@@ -16,8 +16,10 @@ use anyhow::{Context, Result, ensure};
 use kvmesh_sim::{Destination, LinkModel, get_node_ip, resolve_destination};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::cluster::{ClusterSettings, TrafficCounters};
-use crate::links::{convert_counters, convert_fault, create_link_config, get_packet_class};
+use crate::cluster::ClusterSettings;
+use crate::links::{
+    TrafficCounters, convert_counters, convert_fault, create_link_config, get_packet_class,
+};
 use crate::workload::LinkFault;
 use lag::LagStatistics;
 use socket::RelaySocket;

@@ -25,7 +25,6 @@ use crate::cluster::{Cluster, ClusterSettings, ModelVariant};
 use crate::evidence::{Evidence, Timed};
 use crate::real_model::RealModel;
 use crate::workload::{EventKind, Publication, Workload, WorkloadEvent};
-pub(crate) use reference::compare_answer;
 
 /// Passes at calibrated speed between the history and time 0.
 const SETTLING_DURATION: Duration = Duration::from_secs(60);
@@ -164,7 +163,7 @@ impl<'a> Replay<'a> {
                 // The nodes have ended, so the memory of as many engines is free.
                 let core_count = std::thread::available_parallelism().map_or(1, usize::from);
                 let engine_count = core_count.min(evidence.node_ids.len());
-                (model.compare_answers(&mut evidence.prompts, engine_count)).await?;
+                reference::compare_real_answers(model, &mut evidence.prompts, engine_count).await?;
             }
             None => reference::compare_answers(&mut evidence.prompts).await?,
         }

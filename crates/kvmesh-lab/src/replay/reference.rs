@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use futures::future::try_join_all;
 use kvmesh_engine::stand_in::{StandInConfig, load_model};
 use kvmesh_engine::{Model, generate_uncached};
 
 use crate::evidence::{PromptEvidence, PromptOutcome};
+use crate::real_model::RealModel;
 
 /// Sets `is_identical` of every answered prompt.
 pub async fn compare_answers(prompts: &mut [PromptEvidence]) -> Result<()> {
@@ -23,8 +25,28 @@ pub async fn compare_answers(prompts: &mut [PromptEvidence]) -> Result<()> {
     Ok(())
 }
 
+/// Like [`compare_answers`] for `real_model`, with up to `engine_count` engines at once.
+pub async fn compare_real_answers(
+    real_model: &RealModel,
+    prompts: &mut [PromptEvidence],
+    engine_count: usize,
+) -> Result<()> {
+    let share_length = prompts.len().div_ceil(engine_count).max(1);
+    let compare_share = async |share: &mut [PromptEvidence]| {
+        let config = real_model.config.clone();
+        let load_model = move || kvmesh::load_model(&config);
+        let mut model = tokio::task::spawn_blocking(load_model).await??;
+        for prompt in share {
+            compare_answer(&mut model, prompt).await?;
+        }
+        anyhow::Ok(())
+    };
+    try_join_all(prompts.chunks_mut(share_length).map(compare_share)).await?;
+    Ok(())
+}
+
 /// Sets `is_identical` if `prompt` was answered.
-pub async fn compare_answer(model: &mut Model, prompt: &mut PromptEvidence) -> Result<()> {
+async fn compare_answer(model: &mut Model, prompt: &mut PromptEvidence) -> Result<()> {
     if let PromptOutcome::Answered {
         text, is_identical, ..
     } = &mut prompt.outcome

@@ -4,8 +4,9 @@ use kvmesh_platform::Disk;
 use kvmesh_sim::SimDisk;
 
 use super::*;
-use crate::cluster::{Answer, ChatRequest, TrafficCounters};
+use crate::cluster::{Answer, ChatRequest};
 use crate::evidence::PromptOutcome;
+use crate::links::TrafficCounters;
 use crate::policy::LabPolicy;
 use crate::workload::{FaultAction, LinkFault, parse_workload};
 

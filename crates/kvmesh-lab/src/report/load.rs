@@ -5,8 +5,8 @@ use kvmesh_core::trace::Event;
 use serde::Serialize;
 
 use super::prompts::iterate_measured_prompts;
-use crate::cluster::TrafficCounters;
 use crate::evidence::{Evidence, PromptOutcome};
+use crate::links::TrafficCounters;
 use crate::workload::Workload;
 
 pub(crate) const DAY_S: f64 = 86_400.0;

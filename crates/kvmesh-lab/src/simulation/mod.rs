@@ -28,10 +28,10 @@ use tokio::time::Instant;
 use crate::baselines::Baseline;
 use crate::cluster::{
     Answer, ChatRequest, Cluster, ClusterSettings, ModelVariant, QUEUE_CAPACITY, ServicePackets,
-    TrafficCounters,
 };
 use crate::links::{
-    CONTROL_CLASS, convert_counters, convert_fault, create_link_config, get_packet_class,
+    CONTROL_CLASS, TrafficCounters, convert_counters, convert_fault, create_link_config,
+    get_packet_class,
 };
 use crate::workload::{LinkFault, Publication};
 use service_packets::add_service_packets;

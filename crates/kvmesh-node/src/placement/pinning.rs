@@ -7,7 +7,7 @@ use std::sync::Arc;
 use derive_new::new;
 use kvmesh_core::digest::Digest;
 use kvmesh_core::key::{BlockId, KeyHash};
-use kvmesh_core::template::compute_rank;
+use kvmesh_core::rank::compute_rank;
 
 use crate::cache::BlockCache;
 use crate::demand::advertisements::Advertisements;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kvmesh_control::backoff::Backoff;
+use kvmesh_control::links::MIN_GOSSIP_MEMBER_COUNT;
 use kvmesh_control::protocol::{BroadcastRequest, MAX_ANNOUNCEMENT_BYTES, Submission};
-use kvmesh_control::push::MIN_GOSSIP_MEMBER_COUNT;
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{MemberTopic, RecordKey, Topic, Urgency};
 use tokio::time::{Instant, timeout_at};
