@@ -542,20 +542,20 @@ A model that wrote none of these changes read the changed lines of tests, checke
 | `46cd178` | Packet budgets subtract the product's count of periodic packets, and one subtracts the measured idle frames. An idle box may send a packet every 8 s instead of 300 | **Weaker; forced** in a healthy mesh. Closed by `a75ed9a`: [56 packets/s instead of 6](../docs/performance.md#this-release) among 600 idle boxes |
 | | The same subtraction with dead neighbors, after a power cut and with a dishonest member | **Unjustified.** It has no cap, so a storm of comparisons passes. Closed by `40bab91`: at most the idle limit is subtracted |
 | | After a private prompt, the packet count equals that count instead of 0 | **Weaker than forced.** A prompt that triggers a comparison passes. Closed by `40bab91`: a run without the prompt has equal times, paths and lengths |
-| | An isolated box may wait 60 s instead of 2.1, and one with a late network 30 s instead of 11 | **Weaker; forced** by [the fix of outdated texts](bug-W6-late-network.md). The latter must now have the current text |
+| | An isolated box may wait 60 s instead of 2.1, and one with a late network 30 s instead of 11 | **Weaker; forced** by [the fix of outdated texts](bugs/W6-late-network.md). The latter must now have the current text |
 | | The probing box's own packets are dropped until its probe | **Weaker than forced.** A comparison might deliver the revocation. Closed by `40bab91`: a control without the probe must lack it |
 | | The compatibility tests skip the isolation timeout | **As strict:** they test files |
 | `152a71f` | A prefill restarts after the loss of one signer, with wrong state in both cases | **Stricter** |
-| | `prompt_delay` excuses restarts on honest nodes too | **Weaker than forced.** [The restart](bug-W24-suspect-state-in-running-prompts.md) is a recorded cost, but one revocation or forgery excuses every later restart that any node reports. Closed by `c98eb94`, which ties each to the loss of its signer |
+| | `prompt_delay` excuses restarts on honest nodes too | **Weaker than forced.** [The restart](bugs/W24-suspect-state-in-running-prompts.md) is a recorded cost, but one revocation or forgery excuses every later restart that any node reports. Closed by `c98eb94`, which ties each to the loss of its signer |
 | `062af8f` | An exempt answer may end with the error that it is wrong | **Weaker; forced** by the same fix. Closed by `c98eb94`, which requires that prompt's `PromptRestarted` |
 | `e9a85d5` | Templates arrive in 5 and 30 s instead of 540 and 900, and on all boxes instead of on request. The audit does not wait 15 s | **Stricter** |
-| | Bursts may take 500 and 300 packets per box instead of 42 and 210 | **Weaker; forced.** Closed by `c8fe10b`: 420 and 300, for [a measured 382 and 291](bug-L1-edit-lost-in-batch.md). The review had asked for 400 and 265, from the earlier 367 and 240 |
+| | Bursts may take 500 and 300 packets per box instead of 42 and 210 | **Weaker; forced.** Closed by `c8fe10b`: 420 and 300, for [a measured 382 and 291](bugs/L1-edit-lost-in-batch.md). The review had asked for 400 and 265, from the earlier 367 and 240 |
 | | The benchmark of 1,000 publications has no packet limit | **Unjustified.** Closed by `c8fe10b`: 1,860 for a measured 1,692, and 300 s after the last confirmation |
 | `d7e8604` | A new test requires a merged file to grow by 50 bytes instead of by half | **Unjustified,** and in a commit about the journal. Closed by `2281082`: the file must have both texts' entries |
 | `d93c41b` | The history's oracle expects no text for a version without one | **Stricter** |
 | | The rollback of a staged text has its own test | **Stricter** for one computer. Closed by `b08227e`, which restores the case of another computer's staged text |
 | `a990d28` | A silent holder counts for all blocks; the backoff test has stalls instead of unreachable holders | **Stricter** about contacts. Closed by `c98eb94`, which restores the case of three unreachable holders |
-| `a82758e` | A client's background requests are not streamed | **Weaker; forced** by [a recorded cost](bug-P21-preparation-delays-prompt.md). Streamed prompts have the opposite test |
+| `a82758e` | A client's background requests are not streamed | **Weaker; forced** by [a recorded cost](bugs/P21-preparation-delays-prompt.md). Streamed prompts have the opposite test |
 | `a3eec0c`, `ab819cf` | Mismatched vocabularies may refuse a character; six control characters become symbols | **As strict.** The first required a silent loss, and the second lists every exception |
 | `56cbdba` | A block returns after a day of read errors, instead of being deleted after an hour | **Stricter:** the test required a loss |
 | `87daeec` | Four store tests evict blocks themselves | **As strict.** `popular_blocks_stay_under_a_lowered_budget` checks the choice |
@@ -579,7 +579,7 @@ The same model reviewed older changes that the tables above omit, wholly or in p
 | `de3477a` | `holder_failure` waits 80 s instead of 40 before its prompt | **As strict** about the fallback: faults and limits are unchanged, and both holders fail. Open: wait only 30 s after the verifier's save |
 | | `systemd-guest.sh` has no fetch | **Unjustified,** and still open: it needs a third box |
 | `eea924c` | In the mixed mesh, the new program edits only through a new box, and the old one must refuse a rollback | **Weaker; forced** for 0.4.0, which retains no revisions. Closed by `fa90600`, which edits through an old box from 0.5.0 on |
-| `ae928f6` | The manual reports other large seeds, and so drops the failing 1027 and 1098 | **Unjustified:** [neither was fixed](control-plane.md#late-catalogs-of-the-large-seeds-1027-and-1098). In [a rerun](bug-P5-late-catalogs-in-large-seeds.md), 1027 passes and 1098 still fails. Open: save both cases. Only seed 3003 is saved, as an expected failure |
+| `ae928f6` | The manual reports other large seeds, and so drops the failing 1027 and 1098 | **Unjustified:** [neither was fixed](control-plane.md#late-catalogs-of-the-large-seeds-1027-and-1098). In [a rerun](bugs/P5-late-catalogs-in-large-seeds.md), 1027 passes and 1098 still fails. Open: save both cases. Only seed 3003 is saved, as an expected failure |
 
 ### Later changes of tests for 0.7.0
 
@@ -587,18 +587,18 @@ A model that wrote none of these changes reviewed those from `5b5a3b5` to `3d7a5
 
 | Commit | Change | Decision |
 | --- | --- | --- |
-| `cd462de` | After seed 82 failed, `slow_fallback` measures the client's wait from the prompt's restart | **Weaker; forced** by [the restart](bug-W24-suspect-state-in-running-prompts.md): the check was wrong to count discarded computation as idle time. The limit is unchanged, and the case is saved. Before a justified restart, only the node's own trace now shows a stall |
+| `cd462de` | After seed 82 failed, `slow_fallback` measures the client's wait from the prompt's restart | **Weaker; forced** by [the restart](bugs/W24-suspect-state-in-running-prompts.md): the check was wrong to count discarded computation as idle time. The limit is unchanged, and the case is saved. Before a justified restart, only the node's own trace now shows a stall |
 | | It accepts any restart within `removal_cause_periods` | **Weaker than forced.** Those include disk faults, and every node after the first revocation or forgery. The 0.5 s check still counts an unjustified restart, but it subtracts flash time and skips `FetchMode::Sequential`. Open: use `is_restart_justified`, and test that an unjustified restart still fails |
-| `8408b44`, `c866531` | Two setups and a tested step of the operator's guide pass `--accept-members` | **As strict.** The refusal is [a recorded cost](bug-L28-unused-computer.md) with its own test. No assertion changes, and later commands run without the option. The step of the guide changed in the commit of the fix |
-| `5cf81f4` | With 0.4.0, the mixed mesh's last edits have three upgraded boxes instead of two | **Weaker; forced** by [a recorded cost](bug-L5-legacy-quorum.md). With two, the edit must fail and leave the text unchanged. Open: check the message, because any failure passes |
+| `8408b44`, `c866531` | Two setups and a tested step of the operator's guide pass `--accept-members` | **As strict.** The refusal is [a recorded cost](bugs/L28-unused-computer.md) with its own test. No assertion changes, and later commands run without the option. The step of the guide changed in the commit of the fix |
+| `5cf81f4` | With 0.4.0, the mixed mesh's last edits have three upgraded boxes instead of two | **Weaker; forced** by [a recorded cost](bugs/L5-legacy-quorum.md). With two, the edit must fail and leave the text unchanged. Open: check the message, because any failure passes |
 | `9e2306a` | The new `failed_unshare_can_be_repeated` waits for an attestation instead of saved blocks before its fault | **Unjustified as recorded.** The assertions are unchanged, but the fault no longer overlaps the library's write. The change is in the commit of another fix, which does not say why the test was wrong. Open: record the failure, or test that overlap |
 | `c8fe10b` | The broadcast tests bound sent packets too | **Stricter.** Open: the benchmark bounds only received ones, the limits 465, 350 and 14 have no recorded measurement, and the rise from 240 to 291 has no explanation |
 | `c98eb94` | A restart needs a cause | **Stricter,** with a unit test of accepted and rejected causes |
 | `40bab91` | Budgets cap the periodic packets, and two tests have controls | **Stricter.** In `kvmesh-net`, the cap also counts stopped boxes |
 | `2281082`, `b08227e`, `fa90600`, `1ab99f7`, `c79b84a` | More assertions, more cases or harder setups | **Stricter** |
-| `e8664ed` | The page must list template use instead of the hash of a model name | **As strict:** [the lookups are removed](bug-L1-edit-lost-in-batch.md) |
+| `e8664ed` | The page must list template use instead of the hash of a model name | **As strict:** [the lookups are removed](bugs/L1-edit-lost-in-batch.md) |
 | `724c62e` | The README's known issues may also have Rust tests, and seven cases are added | **As strict.** Like the earlier case, they run only with `KVMESH_ALL_KNOWN_ISSUES=1` |
-| `3d7a54e` | A saved large case that 0.6.0 passed becomes an expected failure | **An open regression,** [recorded as P43](bug-P43-late-catalogs-in-saved-cases.md). The case and its limits are unchanged. Open: find the cause. `one-relay-serves-many-slow-boxes` fails too, and is not marked |
+| `3d7a54e` | A saved large case that 0.6.0 passed becomes an expected failure | **An open regression,** [recorded as P43](bugs/P43-late-catalogs-in-saved-cases.md). The case and its limits are unchanged. Open: find the cause. `one-relay-serves-many-slow-boxes` fails too, and is not marked |
 | `ab15b0a`, `a5c4835` | A test follows a changed interface, and the simulated disk gains a fault that is off by default | **As strict** |
 
 The expected failures in Rust that `9e2306a`, `873ad77`, `2bd3711` and `3d7a54e` add are all new tests.
@@ -609,8 +609,8 @@ A model that wrote none of these changes reviewed those from `3d7a54e` to `0d27f
 
 | Commit | Change | Decision |
 | --- | --- | --- |
-| `c4614b4`, `c013ca0` | A withheld block's 30 s count from its second signature | **Weaker than forced** by [a recorded cost](bug-P1-activated-template-not-served.md). The holder's own report suspends the deadline without limit, and only the fuzzer checks that report. Open: bound the time to a signature. The manual lists it as not tested |
-| `d864fd0`, `cab10e6` | No summary is owed until a restarted box reaches a third; two tests get a third box | **Weaker; forced** by [a recorded cost](bug-S27-summary-to-revoked-box.md) |
+| `c4614b4`, `c013ca0` | A withheld block's 30 s count from its second signature | **Weaker than forced** by [a recorded cost](bugs/P1-activated-template-not-served.md). The holder's own report suspends the deadline without limit, and only the fuzzer checks that report. Open: bound the time to a signature. The manual lists it as not tested |
+| `d864fd0`, `cab10e6` | No summary is owed until a restarted box reaches a third; two tests get a third box | **Weaker; forced** by [a recorded cost](bugs/S27-summary-to-revoked-box.md) |
 | `9191e4d` | After seed 641 failed, a late joiner is that third box only once it lists a neighbor | **Weaker than forced:** it is a member earlier. Open: count from when it can reach a join address, add a unit test, and save the seed |
 | `bc2464f` | After a pasted text, the audit ignores packets with the lengths of idle ones | **Weaker; forced** by the periodic comparisons. `private_prompt_changes_no_packet_of_the_mesh` still compares every packet |
 | `40b0587` | The product's count of periodic packets excuses as many during a lookup | **Weaker than forced.** Closed by `48e655e`, which excuses at most four |
@@ -626,13 +626,13 @@ A model that wrote none of these changes reviewed those from `3d7a54e` to `0d27f
 
 Of the earlier open items, these are closed: the justified restart (`cd68945`), the refusal's message (`70bd87a`), the failed unshare (`18fb942`), the wait of 30 s (`5d74641`),
 the transfer under the sandbox (`ce7440e`), path discovery during the history (`8637364`), and the seeds 1027 and 1098 (`7e5fca6`).
-Still open are the three items of `c8fe10b`, and the causes of [P43's original failures](bug-P43-late-catalogs-in-saved-cases.md).
+Still open are the three items of `c8fe10b`, and the causes of [P43's original failures](bugs/P43-late-catalogs-in-saved-cases.md).
 
 Two new tests prove little. `path_discovery_ends_soon_if_radios_are_25_s_late` passes without its fix. `key_replacement_keeps_a_name_through_a_reset_and_revives_no_ended_one` sleeps for 6 s
 before it requires a name's absence, so a loaded machine can hide that bug.
 
 After that review, the README and `tests/test_known_issues.py` were updated for P5, P6, P43, P54 and S28. The scenario `collusion` has lost its force after the revocation, because an audit catches the colluders first.
-That is closed, as are the objections to `9191e4d` and, with [a check of signatures](bug-X15-unbounded-signature-delay.md), to `c4614b4`.
+That is closed, as are the objections to `9191e4d` and, with [a check of signatures](bugs/X15-unbounded-signature-delay.md), to `c4614b4`.
 
 ### Changes of tests after `f180ac7`
 

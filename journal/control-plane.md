@@ -70,7 +70,7 @@ quarter of their shifted copies miss. The last build also passed the 33 small ca
 With `--routing hwmp`, a power cut of all 600 boxes ends in congestion collapse, at 10,000 to 20,000 packets/s of mostly revocation
 comparisons. I tried a period of 18 or 30 s in which a box samples only its neighbors, with and without the first contact of its
 successor. All variants had the same load about a minute after the start and until the runs were stopped, so none was kept. Silence makes the windows
-grow whatever caused it. I expected a sampling rate that falls while a box hears other boxes to fix it. [It did not](bug-H20-power-cut-under-hwmp.md).
+grow whatever caused it. I expected a sampling rate that falls while a box hears other boxes to fix it. [It did not](bugs/H20-power-cut-under-hwmp.md).
 
 ## Control traffic
 

@@ -59,7 +59,7 @@ With the limit, floods still get through, and each teaches all radios the path t
 eighth of the airtime even when the mesh is idle, and radios that boot together would flood together. That variant was 12 lines in the link model, and was not committed.
 The margin of 1,000 TU is a factor of two at most. With it, two seeds each of `house-update` and `scale` had no violation, `stampede` had 2 late catalogs, and `cold-start` 29.
 
-In 0.6.0, discovery started after the history, so that a collapsed run ended in about 15 minutes. That [hid](bug-X9-lenient-simulation.md) the collapse of Linux's defaults on `peak-building`, which began with the
+In 0.6.0, discovery started after the history, so that a collapsed run ended in about 15 minutes. That [hid](bugs/X9-lenient-simulation.md) the collapse of Linux's defaults on `peak-building`, which began with the
 history's publication, when every box pushed to its distant successor.
 
 ## Results now
@@ -76,7 +76,7 @@ Only the last run had violations: 9,590 late catalogs.
 
 ## What collapsed in 0.6.0
 
-[The fix](bug-H20-power-cut-under-hwmp.md) came in 0.7.0.
+[The fix](bugs/H20-power-cut-under-hwmp.md) came in 0.7.0.
 
 After a power cut of all 600 boxes, each asks its successor at once, and those floods block the channel for about 9 s. Control traffic then stayed above 10,000 packets/s
 for the 200 to 300 s that I simulated, with either interval and with roots. Two thirds were record messages, and the rest summaries.

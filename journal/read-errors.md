@@ -21,7 +21,7 @@ Only the last was built.
 | One retry task per block | The retries of 30,000 blocks would queue ahead of record writes |
 | **Suspend the block, and retry from one task** | Chosen. One failed read per block reaches a prompt, and the summary drops the block as after a removal |
 
-The delays double from 1 s, so a block returns within about the length of the outage. Until 0.6.0, the twelfth failed retry [deleted it](bug-L18-read-error-deletes-block.md).
+The delays double from 1 s, so a block returns within about the length of the outage. Until 0.6.0, the twelfth failed retry [deleted it](bugs/L18-read-error-deletes-block.md).
 A suspended block keeps its bytes in the budget and is evicted by value like any other. A save replaces its file, which also repairs a bad sector.
 
 The trace has `block_removed` for a suspension and `block_saved` for the return. So the checker verifies that catalogs follow both, but still

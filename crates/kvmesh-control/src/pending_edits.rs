@@ -1,5 +1,5 @@
 //! The edits of published templates that this box knows of, but has yet to download.
-//! See journal/bug-W50-long-edit-on-lossy-link.md.
+//! See journal/bugs/W50-long-edit-on-lossy-link.md.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

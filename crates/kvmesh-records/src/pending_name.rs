@@ -1,7 +1,7 @@
 //! A name that is on its author's disk, and has no slot yet.
 //!
 //! Only a quorum knows which slots are free. A box that lists no other may have an old disk, and one
-//! with a new operator may be in another building. See journal/bug-L10-withdrawal-deletes-other-name.md.
+//! with a new operator may be in another building. See journal/bugs/L10-withdrawal-deletes-other-name.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;

@@ -88,7 +88,7 @@ impl Dissemination {
         let (mut peers, successors) = (BTreeSet::new(), context.list_successors());
         if !has_enough_responses(sampling, context.neighbors) {
             let mut neighbors = context.neighbors.to_vec();
-            // Requests to the others may flood the mesh. See journal/bug-H34-revocation-under-hwmp.md.
+            // Requests to the others may flood the mesh. See journal/bugs/H34-revocation-under-hwmp.md.
             let direct_count = if context.records.members().len() >= MIN_GOSSIP_MEMBER_COUNT {
                 select_direct_peers(&neighbors).len()
             } else {

@@ -2,7 +2,7 @@
 //!
 //! Under 802.11s, each other destination floods the mesh, and a flooded channel is as silent as a
 //! partition. Boxes that reacted to that silence with further destinations would sustain it.
-//! See journal/bug-H20-power-cut-under-hwmp.md.
+//! See journal/bugs/H20-power-cut-under-hwmp.md.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! The tensors of a GGUF file, and which of their kernels depend on the batch. The rules come from
-//! the source of the pinned llama.cpp revision: see `journal/bug-W1-load-check.md`.
+//! the source of the pinned llama.cpp revision: see `journal/bugs/W1-load-check.md`.
 
 use std::ffi::CStr;
 use std::ptr::{NonNull, null_mut};

@@ -1,5 +1,5 @@
 //! Compares digests periodically, which delivers every confirmed record that pushes missed, and
-//! shows a box that it is cut off. See journal/bug-W3-missed-records.md.
+//! shows a box that it is cut off. See journal/bugs/W3-missed-records.md.
 //!
 //! A box that has compared with nobody for a while asks its neighbors, which is cheap. It also asks
 //! its successors in ID order until one responds. That ring connects all running boxes, whichever

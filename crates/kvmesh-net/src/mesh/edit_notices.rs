@@ -3,7 +3,7 @@
 //! A box that still lacks an announced record asks for a proof of its header, which fits a datagram
 //! and carries the operator's signature. It notifies its links, and every peer that compares with
 //! it, and they fetch the proof in turn. Requests for that template then wait for the text.
-//! See journal/bug-W50-long-edit-on-lossy-link.md.
+//! See journal/bugs/W50-long-edit-on-lossy-link.md.
 
 use std::time::Duration;
 

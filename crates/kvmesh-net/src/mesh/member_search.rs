@@ -2,7 +2,7 @@
 //!
 //! Under 802.11s, the channel carries the searches of only a few dozen boxes, and an outage of all
 //! radios isolates every box. So a search needs a reason besides the isolation: a request that would
-//! get a possibly replaced text, or a new address. See journal/bug-P81-few-distant-members.md.
+//! get a possibly replaced text, or a new address. See journal/bugs/P81-few-distant-members.md.
 
 use std::net::IpAddr;
 use std::time::Duration;

@@ -1,5 +1,5 @@
 //! Merges meshes that formed separately, by asking who is at each join address.
-//! See journal/bug-W2-split-mesh.md.
+//! See journal/bugs/W2-split-mesh.md.
 
 use std::net::SocketAddr;
 use std::time::Duration;

@@ -1,5 +1,5 @@
 //! What a restarted box tells a peer that may be revoked: the versions of its published and named
-//! templates, without names, sizes or texts. See journal/bug-W26-one-restarted-peer.md.
+//! templates, without names, sizes or texts. See journal/bugs/W26-one-restarted-peer.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 

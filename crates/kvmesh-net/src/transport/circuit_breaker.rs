@@ -4,7 +4,7 @@
 //! a partition. Every protocol reacts to silence with retries or further destinations, which would
 //! keep the channel flooded. So after an unanswered request, such messages wait for the response to
 //! a [ping](super::silence_probes). Without one the breaker trips, and drops them until any packet
-//! arrives. See journal/bug-P58-outage-of-all-radios.md.
+//! arrives. See journal/bugs/P58-outage-of-all-radios.md.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -2,7 +2,7 @@
 //!
 //! Under 802.11s, such a request can flood the mesh, and the floods of a power cut would block the
 //! channel. So each one needs a fast response just before it, which shows that the channel is free.
-//! See journal/bug-H20-power-cut-under-hwmp.md and journal/bug-H33-late-radios-under-hwmp.md.
+//! See journal/bugs/H20-power-cut-under-hwmp.md and journal/bugs/H33-late-radios-under-hwmp.md.
 
 use std::collections::BTreeSet;
 use std::ops::Range;

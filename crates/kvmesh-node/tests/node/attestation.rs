@@ -509,7 +509,7 @@ fn failed_audit_blocks_no_signer_of_the_correct_base_and_publishes_evidence() {
     });
 }
 
-/// Expected to fail: see journal/bug-W25-colluding-signers.md.
+/// Expected to fail: see journal/bugs/W25-colluding-signers.md.
 #[test]
 #[should_panic = "wrong answer on node"]
 fn colluding_origin_and_verifier_change_no_answer() {

@@ -2,7 +2,7 @@
 //!
 //! Two ordinary quorums can be disjoint, or share only this box, whose disk may be a backup. Any
 //! two majorities of the other members with the lowest IDs share a peer.
-//! See journal/bug-L40-names-on-old-backups.md.
+//! See journal/bugs/L40-names-on-old-backups.md.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! Repeats this box's last command for a name if a record of an earlier disk contradicts it.
 //!
 //! Two disks that used disjoint quorums sign records in no evident order, and a box has no reliable
-//! clock. Only the author knows which command came last. See journal/bug-L42-withdrawal-on-blank-card.md.
+//! clock. Only the author knows which command came last. See journal/bugs/L42-withdrawal-on-blank-card.md.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io;

@@ -1,0 +1,106 @@
+# Journal
+
+Each file records one design decision: the problem, every option with its numbers, and what failed. An entry describes the code of its time; the [manual](../README.md#documentation) describes today's.
+
+[bugs/](bugs/) has one file for each bug, named by its ID. The letter gives its kind: L for lost data, W for a wrong answer, H for a hang or crash, S for security or privacy, P for a missed promise or another fault, and X for a fault of the tests.
+
+## Fetching and serving prompts
+
+- [The fetch path, and what each mechanism gains](fetch-path.md)
+- [One cost model for fetching](fetch-cost-model.md)
+- [Rendezvous hints, not a larger catalog](distant-holders.md)
+- [Fetching for a prompt that waits for the engine](queued-prompts.md)
+- [Transfers that fill a slow link](slow-transfers.md)
+- [Preempting a long prompt](preemption.md)
+- [Preparing the household's next prompt](idle-preparation.md)
+- [The real model's next turn, and decoded blocks](decoded-blocks.md)
+- [Pasted templates](pasted-templates.md)
+- [The roofline of the p99, and how near the system gets](tail-roofline.md)
+- [The tail under failures](tail-under-faults.md)
+- [The node's components](node-components.md)
+
+## Placement and summaries
+
+- [Placement and eviction](placement.md)
+- [One planner for all templates](planner.md)
+- [Whose waits a box plans for](local-valuation.md)
+- [First copies, and one budget for all control traffic](first-copies.md)
+- [Staged copies after an edit](edits-and-staged-copies.md)
+- [A cache for a box whose own links are degraded](degraded-boxes.md)
+- [The cost of a publication](bulk-publications.md)
+- [Summary replication](summary-replication.md)
+- [Retries of summaries: loss, congestion and restarts](summary-retries.md)
+
+## Templates, names and membership
+
+- [One control plane](control-plane.md)
+- [Replicating members and records](record-replication.md)
+- [Broadcasting records within a packet budget](record-broadcast.md)
+- [Editing a template from two computers](template-history.md)
+- [The current template after a start or a pause](template-freshness.md)
+- [Congestion after a template edit](template-edit-congestion.md)
+- [Named templates](named-templates.md)
+- [Revocations: old disks and dead links](revocation.md)
+- [The cost of closing an invitation](invitation-closure.md)
+- [The operator's commands and the building view](operator-tools.md)
+
+## Network
+
+- [Transport: spend as few packets as possible](transport.md)
+- [One congestion policy for all datagrams](congestion-control.md)
+- [Control traffic under faults](control-traffic.md)
+- [Control traffic on separate machines](control-traffic-on-machines.md)
+- [Neighbor discovery](neighbor-discovery.md)
+- [Link estimates from delivered bytes](link-estimates.md)
+- [Link-layer retries and aggregation](link-layer.md)
+- [802.11s path discovery](path-discovery.md)
+- [Path MTU](path-mtu.md)
+- [Joins over very lossy paths](lossy-joins.md)
+- [A power cut that changes all addresses but one](renumbering.md)
+- [Deadlines in a mesh of slow links](slow-mesh.md)
+
+## Trust and privacy
+
+- [Two signatures on fetched state](trust.md)
+- [Bounding what one member can cost the others](member-limits.md)
+- [Encrypting private state](private-state-encryption.md)
+- [Passing untrusted text to llama.cpp's tokenizer](untrusted-prompt-text.md)
+
+## Storage and memory
+
+- [One file per block, with the index in the file names](block-store.md)
+- [A stricter disk model, and the order of disk operations](disk-model.md)
+- [Read errors that prove no damage](read-errors.md)
+- [Power loss on separate machines](power-loss.md)
+- [Bounding the state that waits for flash](export-memory.md)
+- [Flat memory: expire by age, not only by count](flat-memory.md)
+- [Memory, and the default context](memory.md)
+
+## Engine and codec
+
+- [Bit-identical state from llama.cpp](real-model-numerics.md)
+- [Dot-product kernels on ARM](arm-kernels.md)
+- [The state codec](state-codec.md)
+- [The codec's speed](codec-speed.md)
+
+## APIs and packaging
+
+- [Request semantics](request-semantics.md)
+- [The HTTP layer and the building view](http-and-dashboard.md)
+- [Home Assistant and Open WebUI themselves](real-applications.md)
+- [Packages, and how they are tested](packaging.md)
+- [Exit status 0 after a signal](signal-exit.md)
+
+## Testing and measuring
+
+- [An independent audit](audit.md)
+- [The link model, the simulator's speed, and random faults](simulator.md)
+- [The baseline and how the lab measures it](baseline.md)
+- [Making the checker's verdicts and the baselines' figures mean something](checker-and-baselines.md)
+- [Reviewing the checks and the simulator](checker-review.md)
+- [The second fuzzer, planted bugs, and the soak](fuzzer-and-soak.md)
+- [Fuzzing inputs, and their limits](input-fuzzing.md)
+- [A compatibility test that notices every file](compatibility-fixture.md)
+- [The deadlines of four large cases and seed 2028](large-case-deadlines.md)
+- [What the fixes of 0.7.0 cost](cost-of-0.7.0.md)
+- [Runs before 0.5.0](runs-before-0.5.md)

@@ -1,24 +1,0 @@
-# Replacing the operator's key lost the residents' named templates
-
-**Found.** A model that tested the program found it: after the guide's procedure, even the author's box answered the name with 404, and no command
-printed the text.
-
-**Cause.** A named text existed only as a record of the box's old key.
-
-**First attempt.** A new enrolment copied the texts to `former-names/`, and logged the command that names each again. The name was a 404 until someone ran it.
-Naming them at once would send them to another building if the box had moved, and an invitation does not show which it is.
-
-**Fix.** At an enrolment, the box's old key signs its new ID, and the box publishes that signature. Its names become [pending](bug-L10-withdrawal-deletes-other-name.md), with the former member list.
-It publishes them once the boxes that both meshes have are more than half of each. Until then it answers the names itself, and treats their texts as private.
-
-Labels and addresses were rejected as evidence, because two buildings can have the same. One former neighbor is too little, because two boxes can be sold together.
-
-**Tests.** `name_returns_in_its_own_building_and_stays_private_in_another` and `building_needs_a_majority_of_both_meshes_with_distinct_valid_keys`.
-
-**Cost and limits.** Each box that enrols again has a record of about 230 bytes, which shows members up to four of its former IDs. Other boxes get a name only after most of the building has moved.
-A box that enrols with 0.6.0 or earlier, or with damaged credentials, signs nothing and does not count. The command with the file in `former-names/` works at any time.
-
-**Follow-up.** An independent model that tested the fix found three faults (`key_replacement_keeps_a_name_through_a_reset_and_revives_no_ended_one`).
-`reset` erased the pending names, so they are in `records/`. An author that was off published a name that the operator had removed, so each box also publishes hashes of the removed names.
-And a backup that enrolled again published a withdrawn name, so a name stays private once another member has its author's former ID.
-A dishonest member can therefore prevent the automatic return of a name. [L40](bug-L40-names-on-old-backups.md) covers a backup that enrols before it has synchronized.

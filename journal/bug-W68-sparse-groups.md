@@ -1,19 +1,0 @@
-# W68: With most boxes off, a reconnected group inserted a replaced text for minutes
-
-**Found by** a model, with 180 real processes, of which five reached each other, first as groups of three and two.
-
-**How it showed.** The two answered with a replaced text for 43 to over 149 s after the groups had reconnected, in 7 of 32 trials. In the simulator, the last box took 93 to 200 s.
-
-**Cause.** Only the [ring](bug-W3-missed-records.md) joins such groups. After a pass, a box paused as if every member had as many silent successors, for up to nine minutes. But long gaps mean that few boxes are asking.
-
-**Fix.** A box whose silent successors are at least a 32nd of the members does not pause. A long pass counts toward the interval of 18 s, and asks up to 20 successors a second instead of 10, at most one per round trip.
-Among 180 members, the last box then had the edit after 13 to 16 s.
-
-Larger groups keep the pause, because under 802.11s each request to a dead box floods twice. Many of their boxes have short gaps, so one soon asks a box of the other group.
-
-**What remains.** From 200 members on, a box that has found no other is [isolated](bug-P81-few-distant-members.md). Without a request, the last took 30 s among 240 members and 41 s among 600.
-In a later run of 600, one box that did not yet report `isolated` lacked the edit after 30 s. A request to it waited 58 s and got the edit. I did not trace that, and the ignored test of 600 boxes expects it.
-
-**Cost.** While most boxes are off, each box of a small group sends up to 20 packets a second to them.
-
-**Test.** `group_has_an_edit_within_30_s_of_reconnecting_while_most_boxes_are_off`. The delays above are from its scenario, without and with the fix. The real processes then took at most 8 s, in 16 trials.
