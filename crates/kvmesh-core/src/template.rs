@@ -116,3 +116,10 @@ impl Advertisement {
         })
     }
 }
+
+/// Removes a byte order mark, and converts line endings to LF.
+pub fn normalize_text(text: &str) -> String {
+    text.trim_start_matches('\u{feff}')
+        .replace("\r\n", "\n")
+        .replace('\r', "\n")
+}

@@ -24,6 +24,7 @@ pub use household::idle::REBUILD_ALLOWANCE;
 pub use node::Node;
 pub use policy::{FetchMode, Policy};
 pub use prompt::locator::{Candidate, HolderLocator};
+pub use prompt::model_selection::{SelectError, SelectedModel};
 pub use prompt::monitor::{CauseTimer, PromptMonitor, PromptProgress, WaitCause};
 pub use prompt::request::{
     Completion, CompletionEvent, CompletionRequest, FinishReason, SubmitError, TokenSources,

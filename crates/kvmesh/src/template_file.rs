@@ -3,19 +3,13 @@
 use std::path::Path;
 
 use anyhow::ensure;
+use kvmesh_core::template::normalize_text;
 use kvmesh_net::mesh::MAX_TEMPLATE_BYTES;
 
 use crate::config::Config;
 use crate::data_directory::Endpoint;
 use crate::operator::SECRET_HEADERS;
 use crate::text_file::read_text_file;
-
-/// Removes a byte order mark, and converts line endings to LF.
-pub fn normalize_text(text: &str) -> String {
-    text.trim_start_matches('\u{feff}')
-        .replace("\r\n", "\n")
-        .replace('\r', "\n")
-}
 
 pub fn read_template_file(path: &Path) -> anyhow::Result<String> {
     // CRLF and UTF-16 can each double the size.

@@ -3,6 +3,7 @@
 pub mod answer;
 pub mod fetch;
 pub mod locator;
+pub mod model_selection;
 pub mod monitor;
 pub mod padding;
 pub mod prefill;

@@ -6,7 +6,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use kvmesh_engine::EngineError;
-use kvmesh_node::SubmitError;
+use kvmesh_node::{SelectError, SubmitError};
 use serde_json::{Value, json};
 
 #[derive(Clone, Debug)]
@@ -94,6 +94,24 @@ impl From<SubmitError> for ApiError {
             }
             _ => Self::bad_request(message),
         }
+    }
+}
+
+impl From<SelectError> for ApiError {
+    fn from(error: SelectError) -> Self {
+        let message = error.to_string();
+        let (status, code) = match error {
+            SelectError::UnreadableFiles { .. } => {
+                (StatusCode::SERVICE_UNAVAILABLE, "unreadable_files")
+            }
+            SelectError::TemplatesOutdated => {
+                (StatusCode::SERVICE_UNAVAILABLE, "templates_outdated")
+            }
+            SelectError::NotFound { .. } => (StatusCode::NOT_FOUND, "model_not_found"),
+            SelectError::RawPrompt { .. } => return Self::bad_request(message),
+            SelectError::Submit(error) => return error.into(),
+        };
+        Self::new(status, message).with_code(code)
     }
 }
 

@@ -11,7 +11,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use kvmesh_core::digest::Digest;
 use kvmesh_engine::{ModelMetadata, OutputFormat, Prompt};
-use kvmesh_node::FinishReason;
+use kvmesh_node::{FinishReason, SelectedModel};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
@@ -19,7 +19,7 @@ use serde_json::{Value, json};
 
 use super::body::{Integer, JsonBody, parse_object};
 use super::conversation::Conversation;
-use super::generation::{Generation, NamedModel};
+use super::generation::Generation;
 use super::messages::{RequestMessage, convert_messages, reject_images};
 use super::sampling::SamplingOptions;
 use super::streaming::{KEEP_ALIVE_INTERVAL, StreamFormat, encode_json_line, stream_answer};
@@ -89,7 +89,7 @@ pub fn create_router() -> Router<Arc<Server>> {
 /// Every model is always loaded, so the installed and the running models are one list.
 async fn list_models(State(server): State<Arc<Server>>) -> Json<Value> {
     let info = server.node.model_info();
-    let describe_model = |model: NamedModel| {
+    let describe_model = |model: SelectedModel| {
         let text = model.template_text.unwrap_or_default();
         json!({
             "name": model.name,
@@ -104,7 +104,7 @@ async fn list_models(State(server): State<Arc<Server>>) -> Json<Value> {
         })
     };
     Json(
-        json!({"models": server.list_models().into_iter().map(describe_model).collect::<Vec<_>>()}),
+        json!({"models": server.node.list_models().into_iter().map(describe_model).collect::<Vec<_>>()}),
     )
 }
 

@@ -9,12 +9,12 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use kvmesh_engine::{OutputFormat, Prompt};
-use kvmesh_node::FinishReason;
+use kvmesh_node::{FinishReason, SelectedModel};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::body::{JsonBody, StringList, parse_object};
-use super::generation::{Generation, NamedModel};
+use super::generation::Generation;
 use super::messages::{RequestMessage, convert_messages};
 use super::streaming::{StreamFormat, encode_json_line, stream_answer};
 use super::tools::ToolChoice;
@@ -80,6 +80,7 @@ pub fn create_router() -> Router<Arc<Server>> {
 
 async fn list_models(State(server): State<Arc<Server>>) -> Json<Value> {
     let models: Vec<Value> = server
+        .node
         .list_models()
         .iter()
         .map(|model| describe_model(&server, model))
@@ -98,7 +99,7 @@ async fn get_model(
     )))
 }
 
-fn describe_model(server: &Server, model: &NamedModel) -> Value {
+fn describe_model(server: &Server, model: &SelectedModel) -> Value {
     json!({"id": model.name, "object": "model", "created": server.start_time.as_second(), "owned_by": "kvmesh"})
 }
 

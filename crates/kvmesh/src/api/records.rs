@@ -33,26 +33,8 @@ pub fn create_router() -> Router<Arc<Server>> {
 
 pub(super) fn get_mesh(server: &Server) -> Result<&Mesh, ApiError> {
     let message = "this box is not enrolled; stop it, run `kvmesh join`, and start it again";
-    check_mesh_files(server)?;
+    server.node.check_mesh_files()?;
     (server.node.mesh()).ok_or_else(|| ApiError::new(StatusCode::CONFLICT, message))
-}
-
-/// Fails if the box runs without its mesh because it could not read the files.
-pub(super) fn check_mesh_files(server: &Server) -> Result<(), ApiError> {
-    let directories = server.node.store().disk().list_unreadable_directories();
-    match ["identity", "records"]
-        .into_iter()
-        .find(|name| directories.contains(*name))
-    {
-        Some(name) if server.node.mesh().is_none() => {
-            let message = format!(
-                "this box cannot read {name}/ on its card, so it has no templates and no mesh; run `kvmesh doctor`"
-            );
-            Err(ApiError::new(StatusCode::SERVICE_UNAVAILABLE, message)
-                .with_code("unreadable_files"))
-        }
-        _ => Ok(()),
-    }
 }
 
 pub(super) fn convert_error(error: MeshError) -> ApiError {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use clap::Args;
+use kvmesh_core::template::normalize_text;
 use kvmesh_node::{PromptProgress, TokenSources};
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -14,7 +15,6 @@ use serde_json::{Value, json};
 
 use crate::client::ClientOptions;
 use crate::status::waits::{Wait, describe_cause};
-use crate::template_file::normalize_text;
 use crate::terminal::{Output, print_text, run_with_progress, run_with_progress_details};
 use crate::text_file::read_text_file;
 

@@ -160,17 +160,23 @@ impl WaitTimer {
         self.0.lock().arrival_time.elapsed()
     }
 
-    /// Attributes the time that `future` takes to [`WaitCause::Sync`].
+    /// Attributes the time for which `future` is pending to [`WaitCause::Sync`].
     pub async fn measure_sync<T>(&self, future: impl Future<Output = T>) -> T {
         let set_cause = |cause| {
             if let Stage::Received(timer) = &mut self.0.lock().stage {
                 timer.set_cause(cause);
             }
         };
-        set_cause(WaitCause::Sync);
-        let output = future.await;
-        set_cause(WaitCause::Request);
-        output
+        let mut future = std::pin::pin!(future);
+        std::future::poll_fn(|context| {
+            set_cause(WaitCause::Request);
+            let poll = future.as_mut().poll(context);
+            if poll.is_pending() {
+                set_cause(WaitCause::Sync);
+            }
+            poll
+        })
+        .await
     }
 
     pub fn record_submission(&self, monitor: Arc<PromptMonitor>) {
