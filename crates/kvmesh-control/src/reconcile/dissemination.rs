@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::local_period::select_direct_peers;
 use super::sampling::{ReconcilerInput, Sampling, Transmit};
-use crate::push::MIN_GOSSIP_MEMBER_COUNT;
+use crate::links::MIN_GOSSIP_MEMBER_COUNT;
 
 /// Lets the pushes deliver a revocation to most boxes first, and spreads the boxes' requests.
 const DELAY_PER_MEMBER: Duration = Duration::from_millis(17);
@@ -88,7 +88,7 @@ impl Dissemination {
         let (mut peers, successors) = (BTreeSet::new(), context.list_successors());
         if !has_enough_responses(sampling, context.neighbors) {
             let mut neighbors = context.neighbors.to_vec();
-            // Requests to the others may flood the mesh. See journal/bug-H34-revocation-under-hwmp.md.
+            // Requests to the others may flood the mesh. See journal/bugs/H34-revocation-under-hwmp.md.
             let direct_count = if context.records.members().len() >= MIN_GOSSIP_MEMBER_COUNT {
                 select_direct_peers(&neighbors).len()
             } else {

@@ -7,14 +7,14 @@ use std::sync::Arc;
 use derive_new::new;
 use kvmesh_core::digest::Digest;
 use kvmesh_core::key::{BlockId, KeyHash};
-use kvmesh_core::template::compute_rank;
+use kvmesh_core::rank::compute_rank;
 
 use crate::cache::BlockCache;
 use crate::demand::advertisements::Advertisements;
 use crate::environment::Environment;
-use crate::jobs::{BackgroundJob, Purpose};
+use crate::scheduling::jobs::{BackgroundJob, Purpose};
+use crate::scheduling::work_queue::WorkQueue;
 use crate::templates::TemplateRegistry;
-use crate::work_queue::WorkQueue;
 
 const PINNED_BUDGET_SHARE: f64 = 0.5;
 /// Every box computes and saves a pinned text at once, outside the planner's packet budget.

@@ -11,8 +11,8 @@ use kvmesh_core::block::{SLICE_TOKENS, get_slice_range};
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
+use kvmesh_core::key::MAX_TEMPLATE_BLOCKS;
 use kvmesh_core::key::{BlockKey, Scope};
-use kvmesh_core::template::MAX_TEMPLATE_BLOCKS;
 use kvmesh_core::trace::Event;
 use kvmesh_net::transport::{Stream, TransportError};
 use kvmesh_platform::rate_limiter::RateLimiter;
@@ -22,10 +22,10 @@ use tokio::time::timeout;
 
 use super::messages::{Request, Response, STALL_TIMEOUT, SliceRange};
 use crate::cache::BlockCache;
-use crate::demand::certification::Certifier;
 use crate::environment::Environment;
 use crate::templates::TemplateRegistry;
 use crate::trust::Trust;
+use crate::trust::certification::Certifier;
 
 /// The windows of three uploads fit a link's queue, so that summary deltas still get through.
 const MAX_UPLOAD_COUNT: usize = 3;
