@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kvmesh_core::codec::{decode_versioned, encode_versioned};
+use kvmesh_log::sync::Summary;
 use kvmesh_platform::MAX_DATAGRAM_BYTES;
 use kvmesh_records::{Record, RecordId, RecordKey, Urgency};
 use serde::de::DeserializeOwned;
@@ -55,6 +56,7 @@ pub enum Request {
     Compare {
         is_selected: bool,
         digest: u64,
+        log_summary: Summary,
     },
     /// Asks for the records in the buckets of `bucket_mask`. The response is a [`ListResponse`].
     List {
@@ -77,8 +79,10 @@ pub enum Request {
     },
     /// `digest` covers the sender's confirmed records, optionally with their earlier versions and the
     /// member list. The response is an `Option<ListResponse>`, which is empty if the digests are
-    /// equal, and `None` while a starting receiver looks for a synced peer.
+    /// equal, and `None` while a starting receiver looks for a synced peer. The receiver's
+    /// [`Summary`] follows it.
     QueryChanges {
+        log_summary: Summary,
         digest: u64,
     },
     /// Asks for a later page of that response. The response is a [`ListResponse`].
@@ -109,6 +113,7 @@ pub struct CompareResponse {
     /// Empty if the digests are equal. One digest of all superseded records follows the buckets;
     /// boxes before 0.5.0 neither send nor read it.
     pub bucket_digests: Vec<[u8; 8]>,
+    pub log_summary: Summary,
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -30,6 +30,11 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     })
 }
 
+/// Decodes the value at the start of `bytes`, and returns the rest.
+pub fn decode_prefix<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
+    postcard::take_from_bytes(bytes).ok()
+}
+
 /// Encodes `value` after one byte that names its format.
 pub fn encode_versioned<T: Serialize + ?Sized>(format_version: u8, value: &T) -> Vec<u8> {
     encode(&(format_version, value))

@@ -8,6 +8,7 @@ mod entry;
 pub mod legacy;
 pub mod quorum;
 mod register;
+pub mod sync;
 pub mod templates;
 
 pub use blob::{BlobRef, MAX_BLOB_BYTES, TextBlob};

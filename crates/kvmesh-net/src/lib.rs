@@ -1,6 +1,7 @@
 //! How boxes reach each other. Each module depends only on those before it:
-//! [`transport`] carries authenticated datagrams and streams, [`mesh`] keeps the member list and
-//! the replicated records, and [`neighbors`] chooses nearby members by measurement.
+//! [`transport`] carries authenticated datagrams and streams, [`log`] replicates templates and
+//! names, [`mesh`] keeps the member list and the other records, and
+//! [`neighbors`] chooses nearby members by measurement.
 
 pub mod log;
 pub mod mesh;

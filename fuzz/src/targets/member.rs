@@ -23,6 +23,7 @@ const SERVICES: [Service; 9] = [
     Service::Texts,
     Service::Status,
     Service::Extension,
+    Service::Log,
 ];
 const TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_ACTION_COUNT: usize = 64;

@@ -1,7 +1,23 @@
-//! This box's replica of the log.
+//! This box's replica of the log: its entries in memory and on flash, their blobs on flash, and the
+//! exchanges that replicate both. See journal/sync.md.
 
+mod blobs;
+mod calls;
 mod currency;
 pub(crate) mod currency_driver;
+mod directory;
+mod driver;
+mod handle;
+mod persistence;
+mod pull;
+mod replica;
+mod segments;
+mod server;
+mod store;
 
 pub use currency::CurrencyMonitor;
+pub(crate) use directory::MemberDirectory;
+pub use handle::{AppendError, Log};
 pub use kvmesh_log::currency::Currency;
+pub use kvmesh_log::sync::PeerState;
+pub(crate) use persistence::StoredLog;

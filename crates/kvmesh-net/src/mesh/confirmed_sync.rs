@@ -70,12 +70,14 @@ impl Mesh {
         digest: u64,
         policy: RetryPolicy,
     ) -> Option<ListResponse> {
-        if self.transport().is_legacy_peer(&peer) == Some(true) {
-            self.sync_with_peer(peer, policy).await?;
-            return Some(ListResponse::default());
-        }
-        let request = Request::QueryChanges { digest };
-        let page: Option<ListResponse> = self.call_peer(peer, &request, policy).await?;
+        let log_summary = self.log().create_summary(peer);
+        let request = Request::QueryChanges {
+            log_summary,
+            digest,
+        };
+        let (page, log_summary): (Option<ListResponse>, _) =
+            self.call_peer(peer, &request, policy).await?;
+        self.log().handle_summary(peer, &log_summary);
         let page = page?;
         self.lock_state().record_response(peer);
         Some(page)

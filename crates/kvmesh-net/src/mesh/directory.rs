@@ -1,18 +1,21 @@
-//! Tells the transport who is a member, where it is and what it may get.
+//! Tells the transport and the log who is a member, where it is and what it may get.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use kvmesh_control::links::iter_successors;
-use kvmesh_control::reconcile::select_direct_peers;
+use kvmesh_control::reconcile::{Message, select_direct_peers};
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
-use kvmesh_records::{Certificate, MAX_MEMBER_COUNT, is_invitation_full};
+use kvmesh_log::sync::Link;
+use kvmesh_records::{Certificate, MAX_MEMBER_COUNT, Member, is_invitation_full};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::handle::MIN_CONGESTING_MEMBER_COUNT;
 use super::state::State;
+use crate::log::MemberDirectory;
 use crate::transport::{PeerDirectory, Service};
 
 /// Covers the excluded side of a split building.
@@ -57,8 +60,8 @@ impl PeerDirectory for Mutex<State> {
         match service {
             // The sessions of an expelled box outlast its membership until the driver runs.
             _ if state.records.is_revoked(peer) || state.removed_peers.contains(peer) => false,
-            // The mesh filters its own messages, and neighbor discovery carries only distances.
-            Service::Records | Service::Neighbors => true,
+            // The mesh and the log filter their messages, and neighbor discovery carries only distances.
+            Service::Records | Service::Log | Service::Neighbors => true,
             _ => state.may_serve_records(peer),
         }
     }
@@ -98,5 +101,62 @@ impl PeerDirectory for Mutex<State> {
             .get(peer)
             .map(|member| member.address);
         listed_address.filter(|address| !address.ip().is_unspecified())
+    }
+}
+
+impl MemberDirectory for Mutex<State> {
+    fn list_members(&self) -> Arc<[Arc<Member>]> {
+        self.lock().records.get_member_list()
+    }
+
+    fn is_revoked(&self, id: &NodeId) -> bool {
+        self.lock().records.is_revoked(id)
+    }
+
+    fn list_nearby_peers(&self) -> Vec<NodeId> {
+        self.lock().link_table.nearby_peers().to_vec()
+    }
+
+    fn list_working_links(&self) -> Vec<Link> {
+        let table = &self.lock().link_table;
+        let links = table.links.iter().filter(|(_, link)| link.is_up());
+        let describe_link = |peer: &NodeId| Link {
+            peer: *peer,
+            is_nearby: table.is_nearby(peer),
+        };
+        links.map(|(peer, _)| describe_link(peer)).collect()
+    }
+
+    fn record_link_failure(&self, peer: &NodeId) {
+        self.lock().record_failure(peer);
+    }
+
+    fn compute_revocation_digest(&self) -> u64 {
+        self.lock().records.compute_revocation_digest()
+    }
+
+    fn admit_blob_request(&self, peer: &NodeId, revocation_digest: u64) -> bool {
+        let mut state = self.lock();
+        let has_revocations = !state.records.has_revocations()
+            || revocation_digest == state.records.compute_revocation_digest()
+            || state.reconciler.has_acknowledged(peer);
+        let is_admitted = has_revocations && state.may_serve_records(peer);
+        if !is_admitted {
+            state.reconcile(Message::Contact(*peer));
+        }
+        is_admitted
+    }
+
+    fn may_serve_records(&self, peer: &NodeId) -> bool {
+        self.lock().may_serve_records(peer)
+    }
+
+    fn get_membership_record(&self, id: &NodeId) -> Option<Bytes> {
+        let state = self.lock();
+        Some(state.records.get_membership_record(*id)?.encoded.clone())
+    }
+
+    fn receive_records(&self, peer: NodeId, encoded: &[u8]) {
+        self.lock().receive_records(peer, encoded);
     }
 }

@@ -39,6 +39,7 @@ impl Mesh {
         let mut repair_time =
             Instant::now() + add_jitter(REPAIR_INTERVAL, &mut self.lock_state().rng);
         loop {
+            self.log().refresh_members();
             let had_outage = self.transport().had_channel_outage(OUTAGE_RECOVERY_TIME);
             let is_congested = had_outage || self.transport().is_congested();
             let (actions, next_deadline) = {

@@ -17,7 +17,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc;
 
 use super::state::{MeshChange, State};
-use crate::log::CurrencyMonitor;
+use crate::log::{CurrencyMonitor, Log};
 use crate::transport::Transport;
 
 /// After a power cut, the syncs of this many boxes saturate the channel that the summaries need.
@@ -31,6 +31,8 @@ pub struct Mesh {
 pub(super) struct Inner {
     pub platform: Platform,
     pub transport: Transport,
+    /// It locks `state`, so that is never held during a call into it.
+    pub log: Log,
     pub local_id: NodeId,
     pub operator_key: PublicKey,
     pub fingerprint: Fingerprint,
@@ -61,6 +63,10 @@ impl Mesh {
 
     pub fn currency(&self) -> CurrencyMonitor {
         self.lock_state().currency.clone()
+    }
+
+    pub fn log(&self) -> &Log {
+        &self.inner.log
     }
 
     pub fn local_id(&self) -> NodeId {

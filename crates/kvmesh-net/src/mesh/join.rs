@@ -234,7 +234,9 @@ impl Mesh {
                 .transport()
                 .repeat_packets(address, identification.copy_count);
             loop {
-                self.sync_with_peer(peer, RetryPolicy::REPEATED).await;
+                if self.log().download_all_from(peer).await.is_some() {
+                    self.sync_with_peer(peer, RetryPolicy::REPEATED).await;
+                }
                 if !self.is_peer_running(&peer) {
                     return;
                 }

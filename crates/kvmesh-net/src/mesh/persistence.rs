@@ -1,12 +1,15 @@
 //! Writes the records to flash, and reads those that failed at the start.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_control::backoff::Backoff;
-use kvmesh_platform::Disk;
+use kvmesh_log::legacy::import_records;
 use kvmesh_platform::timing::advance_deadline;
-use kvmesh_records::format_segment_path;
+use kvmesh_platform::{Disk, retry_until_success};
+use kvmesh_records::{Record, format_segment_path};
 use tokio::time::Instant;
 
 use super::handle::Mesh;
@@ -14,6 +17,40 @@ use super::handle::Mesh;
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
 impl Mesh {
+    /// Moves the templates and names of releases up to 0.7.0 from `stored_records` into the log.
+    /// They stay in their segments until the log has them on flash.
+    pub(super) fn import_old_records(&self, stored_records: &[Arc<Record>]) {
+        let (mut entries, mut blobs) = (Vec::new(), Vec::new());
+        let mut records = BTreeMap::new();
+        for record in stored_records {
+            match import_records(&self.operator_key(), [record]) {
+                Ok((new_entries, new_blobs)) if !new_entries.is_empty() => {
+                    entries.extend(new_entries);
+                    blobs.extend(new_blobs);
+                    records.insert(record.id, record.clone());
+                }
+                Ok(_) => {}
+                Err(error) => tracing::warn!(%error, id = ?record.id, "cannot import a record"),
+            }
+        }
+        if records.is_empty() {
+            return;
+        }
+        let record_ids: Vec<_> = records.keys().copied().collect();
+        self.lock_state().unimported_records.extend(records);
+        let entry_ids: Vec<_> = entries.iter().map(|entry| entry.id()).collect();
+        self.log().import_entries(entries, &blobs);
+        let mesh = self.clone();
+        self.inner.platform.spawn(async move {
+            let save = || mesh.log().save_entries(entry_ids.clone());
+            retry_until_success("save the imported records", save).await;
+            let mut state = mesh.lock_state();
+            for id in record_ids {
+                state.unimported_records.remove(&id);
+            }
+        });
+    }
+
     /// Writes all unsaved records to flash. After a failure, a retry is scheduled.
     pub(super) async fn save_records(&self) -> io::Result<()> {
         let mut storage = self.inner.storage.lock().await;
@@ -26,6 +63,7 @@ impl Mesh {
                 (state.records.get_by_id(id))
                     .or_else(|| state.records.get_expelled_membership(id))
                     .or_else(|| state.records.get_unlisted_name(id))
+                    .or_else(|| state.unimported_records.get(id))
                     .cloned()
             };
             // The new segment has the unsaved records, so their older copies are outdated.
@@ -96,6 +134,7 @@ impl Mesh {
                     .iter()
                     .flat_map(|record| record.encoded.clone())
                     .collect();
+                self.import_old_records(&records);
                 let mut state = self.lock_state();
                 state.receive_records(self.local_id(), &encoded);
                 state.records.retain_unlisted_names(&records);

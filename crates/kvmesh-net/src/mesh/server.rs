@@ -126,7 +126,9 @@ impl Mesh {
             Request::Compare {
                 is_selected,
                 digest,
+                log_summary,
             } => {
+                self.log().handle_summary(peer, &log_summary);
                 let observed_address = self.transport().get_peer_address(&peer);
                 let mut state = self.lock_state();
                 state.link_table.set_selected_by_peer(peer, is_selected);
@@ -145,6 +147,7 @@ impl Mesh {
                 encode_message(&CompareResponse {
                     observed_address,
                     bucket_digests,
+                    log_summary: self.log().create_summary(peer),
                 })
             }
             Request::List {
@@ -173,8 +176,13 @@ impl Mesh {
             Request::ListRevocations { digest, cursor } => {
                 encode_message(&self.lock_state().list_revocations(&peer, digest, cursor))
             }
-            Request::QueryChanges { digest } => {
-                encode_message(&self.answer_change_query(peer, digest))
+            Request::QueryChanges {
+                log_summary,
+                digest,
+            } => {
+                self.log().handle_summary(peer, &log_summary);
+                let page = self.answer_change_query(peer, digest);
+                encode_message(&(page, self.log().create_summary(peer)))
             }
             Request::ListTemplates { cursor } => {
                 let state = self.lock_state();

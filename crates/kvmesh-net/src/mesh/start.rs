@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use super::handle::{Inner, Mesh};
 use super::state::{MeshConfig, State};
+use crate::log::{Log, StoredLog};
 use crate::transport::{Service, Transport};
 
 impl Mesh {
@@ -16,6 +17,7 @@ impl Mesh {
     pub async fn start(platform: &Platform, config: MeshConfig) -> Result<Self, MeshError> {
         let credentials = &config.credentials;
         let (storage, records) = Storage::load(&*platform.disk, &credentials.operator).await?;
+        let stored_log = StoredLog::load(&*platform.disk, credentials.operator).await?;
         let mut state = State::new(&config, &records, platform.fork_rng());
         // A segment whose sync failed before a kill is readable, but no later sync makes it durable.
         // So this box confirms no loaded record before it has written it again.
@@ -26,10 +28,21 @@ impl Mesh {
         let state = Arc::new(Mutex::new(state));
         let transport = Transport::start(platform, &credentials.key_pair, state.clone());
         state.lock().link_table.peers = transport.peers().clone();
+        let local_id = credentials.key_pair.public_key();
+        let currency = state.lock().currency.clone();
+        let log = Log::start(
+            platform,
+            &transport,
+            state.clone(),
+            currency,
+            local_id,
+            stored_log,
+        );
         let inner = Inner {
+            log,
             platform: platform.clone(),
             transport,
-            local_id: credentials.key_pair.public_key(),
+            local_id,
             operator_key: credentials.operator,
             fingerprint: config.fingerprint,
             join_addresses: config.join_addresses,
@@ -41,6 +54,7 @@ impl Mesh {
         let mesh = Self {
             inner: Arc::new(inner),
         };
+        mesh.import_old_records(&records);
         mesh.expect_congestion();
         mesh.publish_membership(None);
         mesh.lock_state().schedule_link_selection();

@@ -68,6 +68,8 @@ pub struct State {
     pub has_lossy_join_path: bool,
     pub rng: StdRng,
     pub unsaved_ids: BTreeSet<RecordId>,
+    /// Templates and names of earlier releases that the log has yet to write to flash.
+    pub unimported_records: BTreeMap<RecordId, Arc<Record>>,
     pub save_deadline: Option<Instant>,
     pub selection_deadline: Option<Instant>,
     pub reconciler: Reconciler,
@@ -121,6 +123,7 @@ impl State {
             has_lossy_join_path: false,
             rng,
             unsaved_ids: BTreeSet::new(),
+            unimported_records: BTreeMap::new(),
             save_deadline: None,
             selection_deadline: None,
             contact: Contact::new(Instant::now()),

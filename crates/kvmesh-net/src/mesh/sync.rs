@@ -138,14 +138,17 @@ impl Mesh {
         peer: NodeId,
         policy: RetryPolicy,
     ) -> Option<Vec<[u8; 8]>> {
+        let log_summary = self.log().create_summary(peer);
         let request = {
             let state = self.lock_state();
             Request::Compare {
                 is_selected: state.link_table.is_selected(&peer),
                 digest: state.records.compute_digest(),
+                log_summary,
             }
         };
         let response: CompareResponse = self.call_peer(peer, &request, policy).await?;
+        self.log().handle_summary(peer, &response.log_summary);
         self.publish_membership(Some(peer).zip(response.observed_address));
         let mut state = self.lock_state();
         state.record_contact(&peer);

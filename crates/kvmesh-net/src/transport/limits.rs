@@ -17,6 +17,11 @@ const RECORD_MESSAGE_LIMIT: BudgetLimit = BudgetLimit {
     burst: 6000.0,
     refill_per_s: 10.0,
 };
+/// The burst covers 16 MB of texts, with their requests.
+const LOG_MESSAGE_LIMIT: BudgetLimit = BudgetLimit {
+    burst: 16_000.0,
+    refill_per_s: 10.0,
+};
 /// The burst covers the largest snapshot twice in each direction.
 const SUMMARY_MESSAGE_LIMIT: BudgetLimit = BudgetLimit {
     burst: 2000.0,
@@ -62,6 +67,7 @@ impl PeerLimiter {
         let create_limiter = |service_code| {
             Mutex::new(RateLimiter::new(match service_code {
                 code if code == Service::Records as usize => RECORD_MESSAGE_LIMIT,
+                code if code == Service::Log as usize => LOG_MESSAGE_LIMIT,
                 code if code == Service::Summaries as usize => SUMMARY_MESSAGE_LIMIT,
                 _ => DEFAULT_MESSAGE_LIMIT,
             }))

@@ -57,6 +57,12 @@ impl Transport {
         self.send(peer, service, payload);
     }
 
+    /// Uses up `permit` for an exchange of `size_bytes` that the caller sends itself.
+    pub fn charge_permit(&self, permit: SendPermit, size_bytes: usize) {
+        self.lock_congestion_state()
+            .record_request(permit, size_bytes);
+    }
+
     /// Uses up the permit of a full-size datagram of [`Priority::Expedited`], for a caller that sends
     /// it itself.
     pub async fn yield_to_congestion(&self) {

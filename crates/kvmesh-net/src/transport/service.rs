@@ -26,6 +26,7 @@ pub enum Service {
     Status = 7,
     /// Free for protocols that the lab injects.
     Extension = 8,
+    Log = 9,
 }
 
 impl Service {
@@ -39,6 +40,7 @@ impl Service {
         Self::Texts,
         Self::Status,
         Self::Extension,
+        Self::Log,
     ];
 
     pub(super) fn from_code(service_code: u8) -> Option<Self> {
@@ -48,7 +50,7 @@ impl Service {
     }
 }
 
-pub(super) const SERVICE_COUNT: usize = Service::Extension as usize + 1;
+pub(super) const SERVICE_COUNT: usize = Service::Log as usize + 1;
 
 /// One bounded queue per service. It buffers from the start, before the service takes its receiver.
 pub(super) struct ServiceQueues<Item> {

@@ -9,6 +9,7 @@ mod delivery;
 mod dishonest_member;
 mod freshness;
 mod join_addresses;
+mod log_sync;
 mod lossy_join;
 mod lossy_links;
 mod lost_records;

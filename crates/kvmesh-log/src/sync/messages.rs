@@ -1,0 +1,166 @@
+//! The datagrams of the service `Log`. Every request is idempotent.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kvmesh_core::codec::{decode_prefix, encode};
+use kvmesh_core::digest::Digest;
+use kvmesh_core::identity::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::listing::{IdRange, Listing, truncate_digest};
+use super::machine::SetDigest;
+use crate::{BlobRef, EntryId, Register};
+
+/// The data of a chunk or of a page of entries. Its packet crosses every path unfragmented.
+pub const MAX_CHUNK_BYTES: usize = 1170;
+/// With a summary, an offer of this many IDs fits one datagram.
+pub const MAX_OFFERED_ID_COUNT: usize = 48;
+/// Entries of a larger total size are offered by ID, so that a box downloads them only once.
+pub const MAX_INLINE_BYTES: usize = 700;
+/// About two pages of typical entries.
+pub const MAX_REQUESTED_ENTRY_COUNT: usize = 8;
+pub const MAX_WINDOW_SIZE: usize = 8;
+
+pub type BlobId = [u8; 8];
+
+pub fn compute_set_digest(register: &Register) -> SetDigest {
+    truncate_digest(register.digest())
+}
+
+/// What a box has. Every comparison and push carries one in each direction.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub digest: SetDigest,
+    pub missing_blobs: Vec<BlobNotice>,
+    /// Whether `missing_blobs` omits some.
+    pub is_truncated: bool,
+}
+
+/// A blob that the sender requires and lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlobNotice {
+    pub blob_id: BlobId,
+    /// Since any box last offered it, rounded up. Boxes without the blob thus cannot renew it.
+    pub offer_age_s: u16,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Offer {
+    Entries(Vec<Bytes>),
+    Ids(Vec<EntryId>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// The response is a [`Summary`].
+    Push { summary: Summary, offer: Offer },
+    /// The response is a [`ListResponse`].
+    List { summary: Summary, range: IdRange },
+    /// The response is `Bytes`: one page, from `offset`, of the concatenated `Option<Bytes>` of
+    /// the entries `ids`.
+    GetEntries { ids: Vec<EntryId>, offset: u32 },
+    /// Asks for the author of an entry. The response is its membership record, an `Option<Bytes>`.
+    GetMember(NodeId),
+    /// The response is a [`ChunkResponse`] with the first chunk. Each other is a [`Request::Chunk`].
+    GetChunks(ChunkRequest),
+    /// There is no response.
+    Chunk(Chunk),
+    /// Like `Push`, but the response is a [`StoreStatus`]. The blobs of the offered entries must be
+    /// stored too, except those of `blobless_ids`, which the sender lacks.
+    Store {
+        summary: Summary,
+        offer: Offer,
+        blobless_ids: Vec<EntryId>,
+    },
+    /// Makes the receiver a voter, once it has stored the sender's whole log. The response is a
+    /// [`StoreStatus`].
+    MarkVoter(Summary),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListResponse {
+    pub summary: Summary,
+    pub state: PeerState,
+    /// `None` if the digests are equal.
+    pub listing: Option<Listing>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerState {
+    /// False for a blank card.
+    pub is_voter: bool,
+    /// How long the peer has been current, if it is.
+    pub current_duration: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreStatus {
+    Stored,
+    Pending,
+    /// The receiver does not admit some of the entries, and has stored the others.
+    Refused,
+    WriteFailed,
+}
+
+/// The blob whose difference from the requested one is sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BaseChoice {
+    None,
+    /// The holder selects a similar blob, which the requester probably has.
+    Similar,
+    Blob(BlobRef),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkRequest {
+    pub blob: BlobRef,
+    pub base: BaseChoice,
+    /// A box that lacks a revocation gets no blob, because it would pass it to the revoked box.
+    pub revocation_digest: u64,
+    /// Ascending. If none of them exists, the first chunk is sent.
+    pub indices: Vec<u8>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ChunkResponse {
+    Chunk(Chunk),
+    Missing,
+    /// The receiver has the blob, but the revocation gate is closed to the sender.
+    Withheld,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    pub blob_id: BlobId,
+    /// Equal for the chunks of one [`super::EncodedBlob`], whichever holder sends them.
+    pub encoding_id: [u8; 4],
+    pub index: u8,
+    pub chunk_count: u8,
+    pub data: Bytes,
+}
+
+/// A hash of the whole reference, because a member can sign any digest with any size.
+pub(super) fn compute_blob_id(blob: &BlobRef) -> BlobId {
+    let digest = Digest::compute(&encode(blob));
+    *digest.0.first_chunk().expect("a digest has 32 bytes")
+}
+
+/// Answers [`Request::GetEntries`].
+pub fn encode_entry_page(register: &Register, ids: &[EntryId], offset: usize) -> Bytes {
+    let ids = ids.iter().take(MAX_REQUESTED_ENTRY_COUNT);
+    let bytes = ids.flat_map(|id| encode(&register.get(id).map(|entry| entry.encoded())));
+    bytes.skip(offset).take(MAX_CHUNK_BYTES).collect()
+}
+
+/// Returns up to `max_count` complete items of the concatenated `pages`, and the rest.
+pub fn decode_entry_pages(mut pages: &[u8], max_count: usize) -> (Vec<Option<Bytes>>, &[u8]) {
+    let mut items = Vec::new();
+    while items.len() < max_count
+        && let Some((item, rest)) = decode_prefix(pages)
+    {
+        items.push(item);
+        pages = rest;
+    }
+    (items, pages)
+}

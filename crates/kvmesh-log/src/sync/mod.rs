@@ -1,0 +1,15 @@
+//! The sync protocol. A box pushes each new item over its links at once, and pulls whatever a
+//! peer's digest shows that it lacks. Blobs follow their entries from neighbor to neighbor.
+//! The state machines take the time as a parameter. See journal/sync.md.
+
+mod blob_encoding;
+mod downloads;
+mod listing;
+mod machine;
+mod messages;
+
+pub use blob_encoding::{BlobSketch, EncodedBlob, MAX_CHUNK_COUNT};
+pub use downloads::{BlobDownloads, ChunkQuery, MissingBlob};
+pub use listing::{IdRange, Listing};
+pub use machine::{Link, SetDigest, SyncMachine, Transmit};
+pub use messages::*;

@@ -1,0 +1,233 @@
+//! Sends and receives the chunks of blobs.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::identity::NodeId;
+use kvmesh_log::sync::{
+    BaseChoice, BlobSketch, Chunk, ChunkQuery, ChunkRequest, ChunkResponse, EncodedBlob,
+    MAX_CHUNK_BYTES, MAX_WINDOW_SIZE, Request,
+};
+use kvmesh_log::{BlobRef, Entry, Key};
+use kvmesh_platform::ReadPriority;
+use tokio::time::Instant;
+
+use super::handle::Log;
+use super::replica::get_time;
+use crate::transport::{Priority, Responder, Service};
+
+/// A late chunk is as useful as a timely one.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(24);
+const MAX_CACHED_ENCODING_COUNT: usize = 16;
+const MAX_REMEMBERED_BASE_COUNT: usize = 256;
+/// The search for a similar blob reads at most this many, and remembers their sketches.
+const MAX_SKETCH_READ_COUNT: usize = 32;
+/// Of the 16 hashes in a sketch. Unrelated texts share fewer.
+const MIN_COMMON_HASH_COUNT: usize = 3;
+
+#[derive(Default)]
+pub(super) struct EncodingCache {
+    /// With the base that was requested. Newest first.
+    encodings: VecDeque<(BaseChoice, EncodedBlob)>,
+    sketches: BTreeMap<BlobRef, BlobSketch>,
+}
+
+impl EncodingCache {
+    fn insert(&mut self, base: BaseChoice, encoding: EncodedBlob) {
+        self.encodings.push_front((base, encoding));
+        self.encodings.truncate(MAX_CACHED_ENCODING_COUNT);
+    }
+}
+
+impl Log {
+    pub(super) async fn request_chunks(self, query: ChunkQuery, is_nearby: bool) {
+        let (transport, peer) = (self.transport(), query.peer);
+        let priority = match (query.is_expedited, is_nearby) {
+            (true, _) => Priority::Immediate,
+            (false, true) => Priority::Deadline,
+            (false, false) => Priority::DistantExpedited,
+        };
+        let permit = transport.acquire_permit(Some(&peer), priority).await;
+        transport.charge_permit(permit, query.indices.len() * MAX_CHUNK_BYTES);
+        let may_send = query.is_expedited || transport.pace_first_contact(peer).await;
+        let loss_timeout = transport.get_loss_timeout(&peer);
+        let is_current =
+            self.lock_replica()
+                .downloads
+                .record_transmission(&query, loss_timeout, get_time());
+        self.inner.driver_wakeup.notify_one();
+        if !is_current || !may_send {
+            return;
+        }
+        let request = Request::GetChunks(ChunkRequest {
+            blob: query.blob,
+            base: query.base,
+            revocation_digest: self.directory().compute_revocation_digest(),
+            indices: query.indices,
+        });
+        let start_time = Instant::now();
+        let response = transport
+            .call(peer, Service::Log, &encode(&request), 1, RESPONSE_TIMEOUT)
+            .await;
+        let Some(response) = response.ok().and_then(|bytes| decode(&bytes).ok()) else {
+            return;
+        };
+        let mut replica = self.lock_replica();
+        let downloads = &mut replica.downloads;
+        downloads.record_round_trip(&peer, start_time.elapsed());
+        match response {
+            ChunkResponse::Missing => downloads.handle_missing(peer, &query.blob),
+            ChunkResponse::Withheld => downloads.handle_withheld(&query.blob, get_time()),
+            ChunkResponse::Chunk(chunk) => {
+                drop(replica);
+                self.receive_chunk(peer, chunk);
+            }
+        }
+        self.inner.driver_wakeup.notify_one();
+    }
+
+    pub(super) fn receive_chunk(&self, peer: NodeId, chunk: Chunk) {
+        let encoding = self
+            .lock_replica()
+            .downloads
+            .handle_chunk(peer, chunk, get_time());
+        if let Some(encoding) = encoding {
+            let task = self.clone().decode_blob(peer, encoding);
+            self.inner.platform.spawn(task);
+        }
+        self.inner.driver_wakeup.notify_one();
+    }
+
+    async fn decode_blob(self, peer: NodeId, encoding: EncodedBlob) {
+        let blob = encoding.blob();
+        let base = match encoding.get_base() {
+            Some(base) => self.read_blob(&base).await.ok().flatten(),
+            None => Some(Bytes::new()),
+        };
+        let Some(bytes) = base.as_ref().and_then(|base| encoding.decode(base)) else {
+            self.lock_replica()
+                .downloads
+                .reject_encoding(peer, &blob, base.is_none());
+            return self.inner.driver_wakeup.notify_one();
+        };
+        {
+            let bases = &mut self.lock_replica().similar_bases;
+            bases.push_front((blob, encoding.get_base()));
+            bases.truncate(MAX_REMEMBERED_BASE_COUNT);
+        }
+        self.insert_entries(Some(peer), &[], &[bytes]);
+    }
+
+    /// The first chunk is the response, so that its round trip does not include the others.
+    pub(super) async fn send_chunks(
+        self,
+        peer: NodeId,
+        request: ChunkRequest,
+        responder: Responder,
+    ) {
+        if !self.has_blob(&request.blob) {
+            return responder.respond(&encode(&ChunkResponse::Missing));
+        }
+        if !self
+            .directory()
+            .admit_blob_request(&peer, request.revocation_digest)
+        {
+            return responder.respond(&encode(&ChunkResponse::Withheld));
+        }
+        let Some(encoding) = self.encode_blob(request.blob, request.base).await else {
+            return responder.respond(&encode(&ChunkResponse::Missing));
+        };
+        let indices = request.indices.iter().take(MAX_WINDOW_SIZE);
+        let mut chunks = indices.filter_map(|index| encoding.get_chunk(*index));
+        if let Some(chunk) = chunks.next().or_else(|| encoding.get_chunk(0)) {
+            responder.respond(&encode(&ChunkResponse::Chunk(chunk)));
+        }
+        for chunk in chunks {
+            let payload = encode(&Request::Chunk(chunk));
+            self.transport().send(peer, Service::Log, &payload);
+        }
+    }
+
+    async fn encode_blob(&self, blob: BlobRef, choice: BaseChoice) -> Option<EncodedBlob> {
+        let mut cache = self.inner.encodings.lock().await;
+        let mut encodings = cache.encodings.iter();
+        if let Some((_, encoding)) =
+            encodings.find(|(other, encoding)| (*other, encoding.blob()) == (choice, blob))
+        {
+            return Some(encoding.clone());
+        }
+        let bytes = self.read_for_peer(&blob).await?;
+        let base = match choice {
+            BaseChoice::None => None,
+            BaseChoice::Blob(base) => Some(base),
+            BaseChoice::Similar => self.select_similar_blob(blob, &bytes, &mut cache).await,
+        };
+        let base_bytes = match base {
+            Some(base) => self.read_for_peer(&base).await,
+            None => None,
+        };
+        let encoding = EncodedBlob::encode(&bytes, &base_bytes.unwrap_or_default());
+        cache.insert(choice, encoding.clone());
+        Some(encoding)
+    }
+
+    async fn read_for_peer(&self, blob: &BlobRef) -> Option<Bytes> {
+        self.read_blob_with_priority(blob, ReadPriority::Upload)
+            .await
+            .ok()?
+    }
+
+    /// The origin of `blob` searches the published texts. Other boxes pass on its choice.
+    async fn select_similar_blob(
+        &self,
+        blob: BlobRef,
+        bytes: &[u8],
+        cache: &mut EncodingCache,
+    ) -> Option<BlobRef> {
+        let candidates: Vec<_> = {
+            let replica = self.lock_replica();
+            let mut bases = replica.similar_bases.iter();
+            if let Some((_, base)) = bases.find(|(other, _)| *other == blob) {
+                return *base;
+            }
+            let register = &replica.register;
+            let entry = register.iter().find(|entry| entry.blob() == Some(blob))?;
+            // The requester probably lacks later texts too.
+            let is_earlier =
+                |other: &&Arc<Entry>| other.body().issued_unix_ms <= entry.body().issued_unix_ms;
+            register
+                .iter_keys(..)
+                .filter(|key| matches!(key, Key::Template(_)))
+                .filter_map(|key| register.get_effective(key).filter(is_earlier)?.blob())
+                .filter(|other| *other != blob && other.size_bytes as usize > MAX_CHUNK_BYTES)
+                .collect()
+        };
+        if bytes.len() <= MAX_CHUNK_BYTES {
+            return None;
+        }
+        cache.sketches.retain(|other, _| candidates.contains(other));
+        let unread_blobs: Vec<_> = candidates
+            .into_iter()
+            .filter(|other| !cache.sketches.contains_key(other))
+            .take(MAX_SKETCH_READ_COUNT)
+            .collect();
+        for other in unread_blobs {
+            if let Some(other_bytes) = self.read_for_peer(&other).await {
+                cache
+                    .sketches
+                    .insert(other, BlobSketch::compute(&other_bytes));
+            }
+        }
+        let sketch = BlobSketch::compute(bytes);
+        let scores = cache.sketches.iter();
+        let scores =
+            scores.map(|(other, other_sketch)| (sketch.count_common_hashes(other_sketch), *other));
+        let (_, base) = scores
+            .filter(|(count, _)| *count >= MIN_COMMON_HASH_COUNT)
+            .max()?;
+        Some(base)
+    }
+}

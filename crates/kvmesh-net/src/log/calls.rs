@@ -1,0 +1,100 @@
+//! Sends requests of [`Service::Log`], with the retries and the priority that suit them.
+
+use std::time::Duration;
+
+use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::identity::NodeId;
+use kvmesh_log::sync::Request;
+use serde::de::DeserializeOwned;
+
+use super::handle::Log;
+use crate::transport::{CallProgress, Priority, RetryStep, Service};
+
+#[derive(Clone, Copy)]
+pub(super) struct CallPolicy {
+    priority: Priority,
+    attempt_count: u32,
+    /// Each interval between two attempts is twice the previous one, within these bounds.
+    min_interval: Duration,
+    max_interval: Duration,
+}
+
+impl CallPolicy {
+    /// The first request of a quorum read. It fails after 6 s of silence.
+    pub const READ: Self = Self::new(Priority::Immediate, 6, 1000, 1000);
+    /// The same for a read that no request waits for.
+    pub const BACKGROUND_READ: Self = Self::new(Priority::Deadline, 4, 1000, 2000);
+    /// Its further requests. The peer has just responded, so its silence is loss.
+    pub const CONTINUED_READ: Self = Self::new(Priority::Immediate, 24, 600, 600);
+    pub const NEARBY: Self = Self::new(Priority::Deadline, 8, 500, 3000);
+    /// The response may wait in a relay's queue, which early retries would fill.
+    pub const DISTANT: Self = Self::new(Priority::DistantExpedited, 5, 2000, 8000);
+
+    const fn new(
+        priority: Priority,
+        attempt_count: u32,
+        min_interval_ms: u64,
+        max_interval_ms: u64,
+    ) -> Self {
+        Self {
+            priority,
+            attempt_count,
+            min_interval: Duration::from_millis(min_interval_ms),
+            max_interval: Duration::from_millis(max_interval_ms),
+        }
+    }
+
+    /// Whether a request or a command waits for the response.
+    pub fn is_urgent(self) -> bool {
+        self.priority == Priority::Immediate
+    }
+
+    fn choose_step(self, progress: CallProgress) -> RetryStep {
+        let factor = 2u32.saturating_pow(progress.attempt_count - 1);
+        let interval = self.max_interval.min(self.min_interval * factor);
+        if progress.attempt_count < self.attempt_count {
+            RetryStep::RetryAfter(interval)
+        } else {
+            RetryStep::FailAfter(interval)
+        }
+    }
+}
+
+impl Log {
+    /// The policy for exchanges that no request or command waits for.
+    pub(super) fn select_policy(&self, peer: &NodeId) -> CallPolicy {
+        if is_nearby(&self.directory().list_nearby_peers(), peer) {
+            CallPolicy::NEARBY
+        } else {
+            CallPolicy::DISTANT
+        }
+    }
+
+    /// Returns `None` on a timeout or a malformed response.
+    pub(super) async fn call_peer<T: DeserializeOwned>(
+        &self,
+        peer: NodeId,
+        request: &Request,
+        policy: CallPolicy,
+    ) -> Option<T> {
+        let transport = self.transport();
+        let payload = encode(request);
+        if policy.is_urgent() {
+            // It yields neither to congestion nor to the pacing of first contacts.
+            let timeout = policy.max_interval * policy.attempt_count;
+            let call = transport.call(peer, Service::Log, &payload, policy.attempt_count, timeout);
+            return decode(&call.await.ok()?).ok();
+        }
+        let permit = transport.acquire_permit(Some(&peer), policy.priority).await;
+        let choose_step = |progress| policy.choose_step(progress);
+        let response = transport
+            .call_with_retries(peer, Service::Log, &payload, permit, choose_step)
+            .await?;
+        decode(&response.payload).ok()
+    }
+}
+
+/// A box without neighbors has only its links, which must not yield as distant ones do.
+pub(super) fn is_nearby(nearby_peers: &[NodeId], peer: &NodeId) -> bool {
+    nearby_peers.is_empty() || nearby_peers.contains(peer)
+}

@@ -1,0 +1,37 @@
+//! What the log needs to know about the mesh.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kvmesh_core::identity::NodeId;
+use kvmesh_log::sync::Link;
+use kvmesh_records::Member;
+
+/// The log calls these methods without holding its own lock, and they must not call the log.
+pub(crate) trait MemberDirectory: Send + Sync {
+    /// The members that are not revoked, this box included, in ID order. Cheap to call.
+    fn list_members(&self) -> Arc<[Arc<Member>]>;
+
+    fn is_revoked(&self, id: &NodeId) -> bool;
+
+    /// The reachable neighbors, nearest first.
+    fn list_nearby_peers(&self) -> Vec<NodeId>;
+
+    fn list_working_links(&self) -> Vec<Link>;
+
+    /// The mesh replaces a failed link, and retries it with the log's summary until `peer` responds.
+    fn record_link_failure(&self, peer: &NodeId);
+
+    fn compute_revocation_digest(&self) -> u64;
+
+    /// Whether the revocation gate is open to `peer`, which has `revocation_digest`, and it has all
+    /// revocations of this box. If not, the mesh compares revocations with it.
+    fn admit_blob_request(&self, peer: &NodeId, revocation_digest: u64) -> bool;
+
+    /// Whether the revocation gate is open to `peer`.
+    fn may_serve_records(&self, peer: &NodeId) -> bool;
+
+    fn get_membership_record(&self, id: &NodeId) -> Option<Bytes>;
+
+    fn receive_records(&self, peer: NodeId, encoded: &[u8]);
+}

@@ -1,0 +1,228 @@
+//! The handle through which the rest of a box reads the log and appends to it.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kvmesh_core::identity::{NodeId, PublicKey};
+use kvmesh_log::sync::{PeerState, Summary};
+use kvmesh_log::{BlobRef, Entry, InsertError, Insertion, Register};
+use kvmesh_platform::Platform;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+
+use super::blobs::EncodingCache;
+use super::currency::CurrencyMonitor;
+use super::directory::MemberDirectory;
+use super::persistence::StoredLog;
+use super::replica::{Replica, Topology};
+use super::segments::Segments;
+use super::store::StoreTasks;
+use crate::transport::{Service, Transport};
+
+#[derive(Debug, thiserror::Error)]
+pub enum AppendError {
+    #[error("log entry refused: {0}")]
+    Refused(#[from] InsertError),
+    /// The entries are in effect and spread, and the write is repeated.
+    #[error("cannot write the log to flash: {0}")]
+    Unsaved(#[from] io::Error),
+}
+
+#[derive(Clone)]
+pub struct Log {
+    pub(super) inner: Arc<Inner>,
+}
+
+pub(super) struct Inner {
+    pub platform: Platform,
+    pub transport: Transport,
+    pub directory: Arc<dyn MemberDirectory>,
+    pub currency: CurrencyMonitor,
+    pub local_id: NodeId,
+    pub operator_key: PublicKey,
+    /// Never held during a call into the directory or the transport.
+    pub replica: Mutex<Replica>,
+    pub segments: tokio::sync::Mutex<Segments>,
+    pub encodings: tokio::sync::Mutex<EncodingCache>,
+    pub store_tasks: Mutex<StoreTasks>,
+    /// One channel per subscriber, because a channel wakes its receivers in random order.
+    subscribers: Mutex<Vec<watch::Sender<()>>>,
+    pub driver_wakeup: Notify,
+    pub saver_wakeup: Notify,
+}
+
+impl Log {
+    /// Starts to replicate what [`StoredLog::load`] has read.
+    pub(crate) fn start(
+        platform: &Platform,
+        transport: &Transport,
+        directory: Arc<dyn MemberDirectory>,
+        currency: CurrencyMonitor,
+        local_id: NodeId,
+        stored: StoredLog,
+    ) -> Self {
+        let members = directory.list_members();
+        let mut replica = Replica::new(stored.blobs, members, platform.fork_rng());
+        replica.restore_entries(stored.entries);
+        replica.is_voter = stored.segments.is_voter();
+        let inner = Inner {
+            platform: platform.clone(),
+            transport: transport.clone(),
+            directory,
+            currency,
+            local_id,
+            operator_key: stored.operator_key,
+            replica: Mutex::new(replica),
+            segments: stored.segments.into(),
+            encodings: Default::default(),
+            store_tasks: Mutex::default(),
+            subscribers: Mutex::default(),
+            driver_wakeup: Notify::new(),
+            saver_wakeup: Notify::new(),
+        };
+        let log = Self {
+            inner: Arc::new(inner),
+        };
+        let requests = transport.receive_datagrams(Service::Log);
+        platform.spawn(log.clone().serve_requests(requests));
+        platform.spawn(log.clone().run_driver());
+        platform.spawn(log.clone().run_saver());
+        platform.spawn(log.clone().retry_unread_segments());
+        log
+    }
+
+    pub fn local_id(&self) -> NodeId {
+        self.inner.local_id
+    }
+
+    pub fn operator_key(&self) -> PublicKey {
+        self.inner.operator_key
+    }
+
+    pub(super) fn transport(&self) -> &Transport {
+        &self.inner.transport
+    }
+
+    pub(super) fn directory(&self) -> &dyn MemberDirectory {
+        &*self.inner.directory
+    }
+
+    pub(super) fn lock_replica(&self) -> MutexGuard<'_, Replica> {
+        self.inner.replica.lock()
+    }
+
+    /// `read_register` must not call the log.
+    pub fn read<T>(&self, read_register: impl FnOnce(&Register) -> T) -> T {
+        read_register(&self.lock_replica().register)
+    }
+
+    /// The receiver is notified when the entries change, and when a blob arrives or is lost.
+    pub fn subscribe(&self) -> watch::Receiver<()> {
+        let (sender, receiver) = watch::channel(());
+        let mut subscribers = self.inner.subscribers.lock();
+        subscribers.retain(|subscriber| !subscriber.is_closed());
+        subscribers.push(sender);
+        receiver
+    }
+
+    pub fn has_blob(&self, blob: &BlobRef) -> bool {
+        self.lock_replica().has_blob(blob)
+    }
+
+    /// The last time at which any box offered the missing `blob`, to this box or to one that it has
+    /// heard from. Until the first offer, that is the arrival of its entry, or this box's start.
+    pub fn get_last_offer_time(&self, blob: &BlobRef) -> Option<Instant> {
+        let time = self.lock_replica().downloads.get_offer_time(blob);
+        time.map(Instant::from_std)
+    }
+
+    /// Downloads the missing `blob` ahead of the others, and despite congestion.
+    pub fn expedite_blob(&self, blob: &BlobRef) {
+        self.lock_replica().downloads.expedite_blob(blob);
+        self.inner.driver_wakeup.notify_one();
+    }
+
+    /// Inserts `entries` with their `blobs`, spreads them, and writes them to flash. After a
+    /// refusal, the admitted entries stay.
+    pub async fn append(&self, entries: &[Arc<Entry>], blobs: &[Bytes]) -> Result<(), AppendError> {
+        let results = self.insert_entries(None, entries, blobs);
+        self.save_entries(entries.iter().map(|entry| entry.id()))
+            .await?;
+        results
+            .into_iter()
+            .try_for_each(|result| result.map(drop))?;
+        Ok(())
+    }
+
+    /// Inserts the `entries` and `blobs` that stand for records on this box's flash.
+    pub(crate) fn import_entries(&self, entries: Vec<Arc<Entry>>, blobs: &[Bytes]) {
+        self.lock_replica().import_entries(entries, blobs);
+        self.notify_change();
+    }
+
+    /// False for a log that began on a blank card or has lost entries, until [`Self::mark_voter`].
+    pub fn is_voter(&self) -> bool {
+        self.lock_replica().is_voter
+    }
+
+    pub(super) fn get_peer_state(&self) -> PeerState {
+        PeerState {
+            is_voter: self.is_voter(),
+            current_duration: self.inner.currency.get_current_duration(),
+        }
+    }
+
+    /// Returns what a comparison with `peer` carries.
+    pub(crate) fn create_summary(&self, peer: NodeId) -> Summary {
+        self.lock_replica().create_summary(peer)
+    }
+
+    /// Pulls the entries and blobs that only `peer` has.
+    pub(crate) fn handle_summary(&self, peer: NodeId, summary: &Summary) {
+        self.lock_replica().handle_summary(peer, summary, &[]);
+        self.inner.driver_wakeup.notify_one();
+    }
+
+    /// Call after a change of the member list.
+    pub(crate) fn refresh_members(&self) {
+        let members = self.directory().list_members();
+        if self.lock_replica().set_members(members) {
+            self.notify_change();
+        }
+    }
+
+    /// Returns a result for each of `entries`. `source` is the peer that has sent them.
+    pub(super) fn insert_entries(
+        &self,
+        source: Option<NodeId>,
+        entries: &[Arc<Entry>],
+        blobs: &[Bytes],
+    ) -> Vec<Result<Insertion, InsertError>> {
+        self.refresh_members();
+        let topology = self.get_topology();
+        let results = self
+            .lock_replica()
+            .insert_entries(source, entries, blobs, &topology);
+        let is_added = |result: &Result<_, _>| matches!(result, Ok(Insertion::Added { .. }));
+        if !blobs.is_empty() || results.iter().any(is_added) {
+            self.notify_change();
+        }
+        results
+    }
+
+    fn get_topology(&self) -> Topology {
+        Topology {
+            links: self.directory().list_working_links(),
+            member_count: self.directory().list_members().len(),
+        }
+    }
+
+    pub(super) fn notify_change(&self) {
+        self.inner.driver_wakeup.notify_one();
+        self.inner.saver_wakeup.notify_one();
+        let mut subscribers = self.inner.subscribers.lock();
+        subscribers.retain(|subscriber| subscriber.send(()).is_ok());
+    }
+}
