@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::blob::{BlobRef, MAX_BLOB_BYTES, TextBlob};
 use crate::legacy;
+use crate::names::NameCheckpoint;
 use crate::templates::Note;
 
 /// Of each list in an entry.
@@ -81,21 +83,40 @@ pub enum Key {
     Quorum(ZoneId),
     /// The names that outlive the revocation of this box.
     KeptNames(NodeId),
-    /// The only key that the operator does not sign.
+    /// A resident's naming or withdrawal. Its `author` signs it.
     Name {
         author: NodeId,
         name: NameHash,
     },
     /// Facts about the edits of a published template.
     TemplateNote(NameHash),
+    /// The entries that this box has ended. It signs them.
+    NameCheckpoint(NodeId),
 }
 
 impl Key {
     pub fn get_signer<'a>(&'a self, operator: &'a PublicKey) -> &'a PublicKey {
         match self {
-            Self::Name { author, .. } => author,
+            Self::Name { author, .. } | Self::NameCheckpoint(author) => author,
             _ => operator,
         }
+    }
+
+    /// Returns `None` for a key that the operator signs.
+    pub fn get_author(&self) -> Option<NodeId> {
+        match *self {
+            Self::Name { author, .. } | Self::NameCheckpoint(author) => Some(author),
+            _ => None,
+        }
+    }
+
+    /// Returns the range of all [`Key::Name`] of `author`.
+    pub fn get_name_range(author: NodeId) -> RangeInclusive<Self> {
+        let create_key = |byte| Self::Name {
+            author,
+            name: NameHash([byte; 16]),
+        };
+        create_key(0)..=create_key(u8::MAX)
     }
 
     pub fn get_name_hash(&self) -> Option<NameHash> {
@@ -103,7 +124,10 @@ impl Key {
             Self::Template(name) | Self::StagedTemplate(name) | Self::Name { name, .. } => {
                 Some(name)
             }
-            Self::Quorum(_) | Self::KeptNames(_) | Self::TemplateNote(_) => None,
+            Self::Quorum(_)
+            | Self::KeptNames(_)
+            | Self::TemplateNote(_)
+            | Self::NameCheckpoint(_) => None,
         }
     }
 }
@@ -126,6 +150,7 @@ pub enum Value {
     },
     Entries(Vec<EntryId>),
     Note(Note),
+    NameCheckpoint(Box<NameCheckpoint>),
 }
 
 /// A quorum set is replaced in two steps.
@@ -157,7 +182,7 @@ impl Value {
 pub struct EntryBody {
     pub key: Key,
     pub value: Value,
-    /// Shown to users. It orders only imported entries.
+    /// Shown to users. It orders only imported entries, and a box's names for their retention.
     pub version: u64,
     /// Entries of the same key that the signer had seen. See [`crate::Register::list_seen_ids`].
     pub supersedes: Vec<EntryId>,
@@ -179,6 +204,9 @@ impl EntryBody {
             }
             (key, Value::Removed) if key.get_name_hash().is_some() => 0,
             (Key::TemplateNote(_), Value::Note(_)) => 0,
+            (Key::NameCheckpoint(_), Value::NameCheckpoint(checkpoint)) => {
+                checkpoint.get_list_length()
+            }
             (key, value) => {
                 return Err(EntryError::Invalid(format!(
                     "key {key:?} cannot have the value {value:?}"

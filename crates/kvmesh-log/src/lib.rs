@@ -6,6 +6,7 @@ mod change;
 pub mod currency;
 mod entry;
 pub mod legacy;
+pub mod names;
 pub mod quorum;
 mod register;
 pub mod sync;

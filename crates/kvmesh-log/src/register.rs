@@ -1,15 +1,19 @@
 //! A multi-value register for each key. Replicas merge by union, so no result depends on the order
 //! of insertion. See journal/register.md.
 
+mod authors;
+
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::ops::RangeBounds;
 use std::sync::{Arc, OnceLock};
 
 use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::Member;
 
 use crate::blob::BlobRef;
 use crate::entry::{Entry, EntryId, Key, MAX_LIST_LENGTH};
+use crate::names::list_namings;
 
 /// Replicas keep this many earlier texts of each published template.
 pub const HISTORY_LENGTH: usize = 8;
@@ -39,6 +43,9 @@ pub struct Register {
     entries_by_id: BTreeMap<EntryId, Arc<Entry>>,
     entries_by_key: BTreeMap<Key, KeyEntries>,
     digest: OnceLock<Digest>,
+    /// See [`Self::set_members`].
+    members: Option<Arc<[Arc<Member>]>>,
+    parked_entries: BTreeMap<NodeId, Vec<Arc<Entry>>>,
 }
 
 #[derive(Clone, Default)]
@@ -65,13 +72,23 @@ impl Register {
         if self.contains(&entry.id()) {
             return Ok(Insertion::Duplicate);
         }
+        let key = entry.body().key;
+        if let Some(author) = key.get_author() {
+            return self.insert_author_entry(author, entry);
+        }
+        self.add_entry(entry);
+        let removed = match key {
+            Key::KeptNames(author) => self.update_author(author, None),
+            _ => Vec::new(),
+        };
+        Ok(Insertion::Added { removed })
+    }
+
+    fn add_entry(&mut self, entry: Arc<Entry>) {
         self.digest.take();
         self.entries_by_id.insert(entry.id(), entry.clone());
         let key = entry.body().key;
         self.entries_by_key.entry(key).or_default().insert(entry);
-        Ok(Insertion::Added {
-            removed: Vec::new(),
-        })
     }
 
     /// The entries that only this one superseded become heads again.
@@ -194,20 +211,24 @@ impl Register {
 
     /// Returns the blobs that a replica fetches and keeps. It may delete any other.
     pub fn list_required_blobs(&self) -> BTreeSet<BlobRef> {
+        let namings = list_namings(self).into_iter();
         self.iter_keys(..)
             .flat_map(|key| self.list_required_blobs_of(key))
+            .chain(namings.filter_map(|entry| entry.blob()))
             .collect()
     }
 
     /// Returns the blobs of the heads of `key`, of its imported entries, which no peer accepts
-    /// without them, and of a published template's [`HISTORY_LENGTH`] earlier texts.
+    /// without them, and of a published template's [`HISTORY_LENGTH`] earlier texts. A member's
+    /// heads are left out, because [`list_namings`] selects among them.
     pub fn list_required_blobs_of(&self, key: &Key) -> BTreeSet<BlobRef> {
         let imported_entries = self
             .list_entries(key)
             .iter()
             .filter(|entry| entry.is_imported());
+        let heads = self.list_heads(key).iter();
         let mut blobs: BTreeSet<_> = imported_entries
-            .chain(self.list_heads(key))
+            .chain(heads.filter(|_| key.get_author().is_none()))
             .filter_map(|entry| entry.blob())
             .collect();
         if matches!(key, Key::Template(_) | Key::StagedTemplate(_)) {

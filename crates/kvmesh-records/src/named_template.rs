@@ -70,6 +70,6 @@ fn is_valid_title(title: &str) -> bool {
         && title.bytes().all(is_name_byte)
 }
 
-pub(crate) fn is_name_byte(byte: u8) -> bool {
+pub fn is_name_byte(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || b"-_.".contains(&byte)
 }

@@ -3,6 +3,7 @@
 //! No box can sign the operator's records again. So the blob of an imported entry is the signed
 //! record itself, and every replica derives the same entry from it.
 
+pub mod names;
 mod templates;
 
 use std::sync::Arc;
@@ -89,7 +90,8 @@ fn verify_records(operator: &PublicKey, blob: &[u8]) -> Result<Vec<Arc<Record>>,
 
 fn decode_values(records: &[Arc<Record>]) -> Vec<ImportedValue> {
     match records {
-        [record] => templates::decode_values(record),
+        [record] if record.header.key.topic.is_operator_topic() => templates::decode_values(record),
+        [record] => names::decode_values(record),
         _ => Vec::new(),
     }
 }

@@ -1,0 +1,19 @@
+//! Texts that residents offer to the building under a name. See journal/names-on-the-register.md.
+//!
+//! Each name of each author is a key of the register. Members sign these entries themselves, so the
+//! register [bounds](retention) them per author, and no author's entries depend on another's.
+
+mod checkpoint;
+pub(crate) mod retention;
+mod signing;
+mod template;
+mod view;
+
+pub use checkpoint::NameCheckpoint;
+pub(crate) use checkpoint::NameMarker;
+pub use signing::{NameCommand, NameError, sign_kept_names};
+pub use template::{NAME_SEPARATOR, NamedTemplate};
+pub use view::{is_name_removed, list_author_namings, list_namings};
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,62 @@
+//! The names that are in effect.
+
+use std::sync::Arc;
+
+use kvmesh_core::identity::NodeId;
+
+use super::retention::get_rank;
+use crate::entry::{Entry, Key, NameHash};
+use crate::register::Register;
+
+/// Four times what a box names itself, because a box with an old disk does not see its other names.
+pub(super) const MAX_LISTED_AUTHOR_BYTES: usize = 4 * super::signing::MAX_AUTHOR_BYTES + (16 << 10);
+/// Three times what boxes name themselves, because they do not see the namings across a partition.
+const MAX_LISTED_TOTAL_BYTES: usize = 3 * super::signing::MAX_TOTAL_BYTES;
+/// The memory and flash of a name besides its text.
+pub(super) const NAME_OVERHEAD_BYTES: usize = 768;
+
+pub(super) fn get_text_bytes(entry: &Entry) -> usize {
+    let blob = entry.body().value.get_text_ref();
+    blob.map_or(0, |blob| blob.size_bytes as usize)
+}
+
+/// Returns the namings of `author` that no later entry has replaced, oldest first.
+pub fn list_author_namings(register: &Register, author: NodeId) -> Vec<&Arc<Entry>> {
+    let mut namings: Vec<_> = register
+        .iter_keys(Key::get_name_range(author))
+        .filter_map(|key| register.get_effective(key))
+        .filter(|entry| entry.body().value.get_text_ref().is_some())
+        .collect();
+    namings.sort_by_key(|entry| get_rank(entry));
+    namings
+}
+
+/// Returns the namings whose texts replicas store. Only authors that ignore their own limits can
+/// exceed the space, and those who store the most then lose their latest names.
+pub fn list_namings(register: &Register) -> Vec<&Arc<Entry>> {
+    let mut ranked_namings = Vec::new();
+    for author in register.list_authors() {
+        let mut author_bytes = 0;
+        for entry in list_author_namings(register, author) {
+            let earlier_bytes = author_bytes;
+            author_bytes += get_text_bytes(entry) + NAME_OVERHEAD_BYTES;
+            if author_bytes <= MAX_LISTED_AUTHOR_BYTES {
+                ranked_namings.push((earlier_bytes, entry));
+            }
+        }
+    }
+    ranked_namings.sort_by_key(|(earlier_bytes, _)| *earlier_bytes);
+    let mut total_bytes = 0;
+    let namings = ranked_namings.into_iter().map(|(_, entry)| entry);
+    namings
+        .take_while(|entry| {
+            total_bytes += get_text_bytes(entry) + NAME_OVERHEAD_BYTES;
+            total_bytes <= MAX_LISTED_TOTAL_BYTES
+        })
+        .collect()
+}
+
+/// Whether the operator has removed `name`. That is permanent, and applies to all its authors.
+pub fn is_name_removed(register: &Register, name: NameHash) -> bool {
+    register.get_effective(&Key::Template(name)).is_some()
+}
