@@ -23,6 +23,8 @@ pub struct Model {
 #[derive(Clone, Debug)]
 pub struct ModelInfo {
     pub name: String,
+    /// Whether the configuration has set `name`. A template can then have the same.
+    pub has_custom_name: bool,
     pub metadata: ModelMetadata,
     pub fingerprint: Fingerprint,
     pub context_tokens: usize,

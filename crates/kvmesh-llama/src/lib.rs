@@ -207,6 +207,7 @@ fn load_session(
     hasher.update(format!("{settings:?}").as_bytes());
 
     let info = ModelInfo {
+        has_custom_name: false,
         name: path
             .file_stem()
             .unwrap_or_default()

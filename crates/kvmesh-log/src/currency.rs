@@ -73,6 +73,8 @@ pub struct CurrencyTracker {
     released_read_number: u64,
     /// Whether a read has timed out since the last event.
     has_failed_read: bool,
+    /// Whether a status request has waited since the last event.
+    has_check: bool,
     lookup_time: Option<Instant>,
     rng: StdRng,
 }
@@ -91,6 +93,7 @@ impl CurrencyTracker {
             required_read_number: 1,
             released_read_number: 0,
             has_failed_read: false,
+            has_check: false,
             lookup_time: None,
             rng,
         };
@@ -104,11 +107,6 @@ impl CurrencyTracker {
 
     pub fn get_current_duration(&self, now: Instant) -> Option<Duration> {
         (self.currency == Currency::Current).then(|| now - self.change_time)
-    }
-
-    /// Whether the box is not current, although it has tried to be.
-    pub fn has_failed_read(&self) -> bool {
-        self.has_failed_read
     }
 
     pub fn set_member_count(&mut self, member_count: usize) {
@@ -153,6 +151,7 @@ impl CurrencyTracker {
         self.change_time = now;
         self.required_read_number = self.next_read_number;
         self.has_failed_read = false;
+        self.has_check = false;
         match self.schedule {
             // Its requests still wait, and the new read covers them.
             Schedule::Running { read, deadline } if read.is_urgent => {
@@ -232,6 +231,26 @@ impl CurrencyTracker {
             min_read_number,
             deadline: now + READ_WAIT_TIMEOUT,
         }
+    }
+
+    /// For a status request, which should not report a box as outdated before it has tried to read.
+    /// Only the first after an event waits, unless `is_forced`.
+    pub fn begin_check(&mut self, is_forced: bool, now: Instant) -> Option<Wait> {
+        let has_check = std::mem::replace(&mut self.has_check, true);
+        if self.currency == Currency::Current || (has_check && !is_forced) {
+            return None;
+        }
+        if !self.is_eager {
+            let deadline = match self.schedule {
+                Schedule::Running { deadline, .. } => deadline,
+                _ => now,
+            };
+            self.start_read(true, deadline.max(now + READ_TIMEOUT));
+        }
+        Some(Wait {
+            min_read_number: self.required_read_number.max(self.released_read_number + 1),
+            deadline: now + READ_WAIT_TIMEOUT,
+        })
     }
 
     pub fn has_wait_ended(&self, wait: Wait, now: Instant) -> bool {

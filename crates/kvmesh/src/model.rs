@@ -30,6 +30,7 @@ pub fn load_model(config: &Config) -> anyhow::Result<Model> {
     };
     if let Some(name) = &config.model.name {
         model.info.name.clone_from(name);
+        model.info.has_custom_name = true;
     }
     let throttle_profile = match config.lab.throttle_tokens_per_s {
         Some(prefill_tokens_per_s) => Some(EngineProfile {

@@ -138,6 +138,7 @@ pub fn load_model(config: StandInConfig) -> Model {
     Model {
         info: ModelInfo {
             name: MODEL_NAME.to_owned(),
+            has_custom_name: false,
             metadata: crate::ModelMetadata::default(),
             fingerprint,
             context_tokens: CONTEXT_TOKENS,

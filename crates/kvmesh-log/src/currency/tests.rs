@@ -86,7 +86,6 @@ fn requests_stop_waiting_a_minute_after_a_start_without_a_quorum() {
     let wait = tracker.begin_request(at(61.0)).unwrap();
     assert_eq!(wait.deadline, at(61.0) + READ_WAIT_TIMEOUT);
     assert_eq!(tracker.poll_read(at(71.0)), None);
-    assert!(tracker.has_failed_read());
     assert_eq!(tracker.begin_request(at(71.0)), None);
     let retry_time = tracker.poll_timeout().unwrap();
     assert!(!tracker.poll_read(retry_time).unwrap().is_urgent);
@@ -132,6 +131,7 @@ fn requests_do_not_change_the_reads_of_a_box_with_sharing_off() {
             if has_requests {
                 tracker.begin_request(now);
                 tracker.begin_lookup(now);
+                tracker.begin_check(true, now);
             }
             let read = tracker.poll_read(now);
             if time_s == 205 {
@@ -160,4 +160,16 @@ fn unknown_names_start_reads_at_a_limited_rate_and_leave_the_box_current() {
     assert_eq!(tracker.poll_read(at(30.0)), None);
     let duration = tracker.get_current_duration(at(30.0));
     assert_eq!(duration, Some(Duration::from_secs(30)));
+}
+
+#[test]
+fn only_the_first_status_request_after_an_event_starts_a_read_unless_it_is_forced() {
+    let (mut tracker, at) = start_tracker(1);
+    assert!(tracker.begin_check(false, at(0.0)).is_some());
+    let read = tracker.poll_read(at(0.0)).unwrap();
+    assert_eq!(tracker.begin_check(false, at(2.0)), None);
+    tracker.record_fallback(read, at(2.0));
+    let wait = tracker.begin_check(true, at(3.0)).unwrap();
+    assert!(!tracker.has_wait_ended(wait, at(3.0)));
+    assert_ne!(tracker.poll_read(at(3.0)).unwrap(), read);
 }

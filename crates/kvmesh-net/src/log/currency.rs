@@ -70,11 +70,6 @@ impl CurrencyMonitor {
         self.access_tracker(|tracker, now| tracker.get_current_duration(now))
     }
 
-    /// Whether the box is not current, although it has tried to be.
-    pub fn has_failed_read(&self) -> bool {
-        self.0.tracker.lock().has_failed_read()
-    }
-
     /// Whether no request may cause a packet, because sharing is off.
     pub fn is_eager(&self) -> bool {
         self.0.tracker.lock().is_eager()
@@ -94,6 +89,15 @@ impl CurrencyMonitor {
             self.finish_wait(wait).await;
         }
         self.get_currency()
+    }
+
+    /// Gives a box that is not current the time for one read, before its status is reported.
+    pub async fn check_currency(&self, is_forced: bool) {
+        self.check_heartbeat();
+        let wait = self.update_tracker(|tracker, now| tracker.begin_check(is_forced, now));
+        if let Some(wait) = wait {
+            self.finish_wait(wait).await;
+        }
     }
 
     /// Waits for the changes that were confirmed before this call, but have yet to reach this box.

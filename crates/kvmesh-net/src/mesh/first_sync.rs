@@ -4,7 +4,19 @@ use tokio::time::Instant;
 
 use super::handle::Mesh;
 
+#[derive(Debug)]
+pub struct TextTimeout;
+
 impl Mesh {
+    pub async fn wait_for_template(
+        &self,
+        _name: &str,
+        _is_base: bool,
+    ) -> Result<bool, TextTimeout> {
+        self.currency().wait_until_current().await;
+        Ok(self.currency().is_current())
+    }
+
     pub async fn wait_for_first_sync(&self) -> bool {
         self.currency().wait_until_current().await;
         true

@@ -28,6 +28,7 @@ mod sync;
 #[cfg(test)]
 mod tests;
 
+pub use first_sync::TextTimeout;
 pub use handle::Mesh;
 pub use kvmesh_records::{
     Credentials, FormerKeys, HISTORY_LENGTH, HistoryError, InsertError, Invitation, KnownMembers,

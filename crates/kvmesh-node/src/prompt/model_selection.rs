@@ -1,11 +1,13 @@
 //! Resolves the model that a request names, and inserts its template. The HTTP API and the
 //! simulator both submit through this module.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 
 use kvmesh_core::template::normalize_text;
 use kvmesh_engine::{Message, Prompt, Role};
-use kvmesh_net::mesh::{Mesh, NamedTemplateEntry};
+use kvmesh_net::mesh::{Mesh, NamedTemplateEntry, TextTimeout};
 
 use super::request::{Completion, CompletionRequest, SubmitError};
 use crate::node::Node;
@@ -17,9 +19,16 @@ pub enum SelectError {
     )]
     UnreadableFiles { directory: &'static str },
     #[error(
-        "another box may have newer templates, which this box could not get within a minute; try again, or run `kvmesh doctor`"
+        "the template {name:?} has a newer text, which this box could not download within a minute; try again, or run `kvmesh doctor`"
     )]
-    TemplatesOutdated,
+    TextTimeout { name: String },
+    #[error(
+        "this box has no model {name:?}, but could not check for newer templates; try again, or run `kvmesh doctor`; it has: {available_names}"
+    )]
+    NotCurrent {
+        name: String,
+        available_names: String,
+    },
     #[error("model {name:?} not found; this box has: {available_names}")]
     NotFound {
         name: String,
@@ -38,6 +47,9 @@ pub struct SelectedModel {
     pub name: String,
     pub template_text: Option<Arc<str>>,
     pub template_version: Option<u64>,
+    /// Whether the box has read the quorum since its last start, pause or noticed outage, and has the
+    /// template's text. `None` without a mesh, and in [`Node::list_models`].
+    pub is_template_current: Option<bool>,
     /// Whether selecting the model marks its text as shareable. A published text needs no mark.
     marks_text: bool,
     /// The text was named in another building, so no mark may include it.
@@ -45,7 +57,15 @@ pub struct SelectedModel {
 }
 
 impl SelectedModel {
-    fn apply_template(&self, request: &mut CompletionRequest) -> Result<(), SelectError> {
+    fn has_same_prompt(&self, other: &Self) -> bool {
+        self.template_text == other.template_text
+            && (self.marks_text, self.is_private) == (other.marks_text, other.is_private)
+    }
+
+    fn apply_template(
+        &self,
+        mut request: CompletionRequest,
+    ) -> Result<CompletionRequest, SelectError> {
         let shared_prefix_bytes = &mut request.shared_prefix_bytes;
         match &mut request.prompt {
             Prompt::Chat { messages, .. } => {
@@ -68,7 +88,7 @@ impl SelectedModel {
             }
             Prompt::Raw(_) => {}
         }
-        Ok(())
+        Ok(request)
     }
 }
 
@@ -79,6 +99,7 @@ impl From<&NamedTemplateEntry> for SelectedModel {
             name: template.name().to_owned(),
             template_text: Some(template.text().into()),
             template_version: None,
+            is_template_current: None,
             marks_text: !entry.is_private,
             is_private: entry.is_private,
         }
@@ -89,14 +110,52 @@ impl Node {
     /// Selects the model `name`, inserts its template into `request`, and submits that.
     /// `request.shared_prefix_bytes` refers to the client's own system message, and must be a
     /// character boundary of it.
+    ///
+    /// While the selection waits, the request already runs with the text that the box has. Its
+    /// events stay in the completion, which is discarded if the text then differs.
     pub async fn submit_to_model(
         &self,
         name: Option<&str>,
-        mut request: CompletionRequest,
+        request: CompletionRequest,
     ) -> Result<(SelectedModel, Completion), SelectError> {
-        let model = self.select_model(name).await?;
-        model.apply_template(&mut request)?;
-        Ok((model, self.submit(request)?))
+        let mut selection = pin!(self.select_model(name));
+        let model = match futures::poll!(&mut selection) {
+            Poll::Ready(model) => model?,
+            Poll::Pending => {
+                let early_submission = self.submit_early(name.unwrap_or_default(), &request);
+                let model = selection.await?;
+                if let Some((early_model, completion)) = early_submission
+                    && early_model.has_same_prompt(&model)
+                {
+                    completion.monitor.discard_generation_time();
+                    return Ok((model, completion));
+                }
+                model
+            }
+        };
+        let completion = self.submit(model.apply_template(request)?)?;
+        Ok((model, completion))
+    }
+
+    /// An error is left to the submission after the wait, because a newer text may avoid it.
+    fn submit_early(
+        &self,
+        name: &str,
+        request: &CompletionRequest,
+    ) -> Option<(SelectedModel, Completion)> {
+        let model = self.find_model(name)?;
+        // An old card can lack this box's own withdrawal, and a mark would serve the text again.
+        let is_own_name = |entry: &NamedTemplateEntry| {
+            entry.template.name() == model.name
+                && Some(entry.author.id) == self.mesh().map(Mesh::local_id)
+        };
+        if model.marks_text && self.mesh()?.list_named_templates().iter().any(is_own_name) {
+            return None;
+        }
+        let completion = self
+            .submit(model.apply_template(request.clone()).ok()?)
+            .ok()?;
+        Some((model, completion))
     }
 
     /// Fails if the box runs without its mesh because it could not read the files.
@@ -145,6 +204,7 @@ impl Node {
                 name: template.name,
                 template_text: template.text,
                 template_version: Some(template.version),
+                is_template_current: None,
                 marks_text: false,
                 is_private: false,
             });
@@ -152,6 +212,7 @@ impl Node {
             name: base_name.clone(),
             template_text: None,
             template_version: None,
+            is_template_current: None,
             marks_text: false,
             is_private: false,
         })
@@ -159,55 +220,71 @@ impl Node {
         .collect()
     }
 
-    /// An absent or empty `name` selects the base model. Ollama's clients may append `:latest`.
-    pub async fn select_model(&self, name: Option<&str>) -> Result<SelectedModel, SelectError> {
-        let name = name.unwrap_or_default();
-        let is_requested = |model_name: &str| {
-            name.is_empty()
-                || model_name == name
-                || name.strip_suffix(":latest") == Some(model_name)
-        };
+    /// An empty `name` selects the base model. Ollama's clients may append `:latest`.
+    fn find_model(&self, name: &str) -> Option<SelectedModel> {
+        let is_requested = |model_name: &str| model_name == name || strip_tag(name) == model_name;
         let mut models = self.list_base_and_published_models();
-        if name.is_empty() || is_requested(&models[0].name) && !is_base_hidden(&models) {
-            return Ok(models.swap_remove(0));
+        if name.is_empty() {
+            return Some(models.swap_remove(0));
         }
-        self.check_mesh_files()?;
-        let request_time = tokio::time::Instant::now();
-        let published_name = name.strip_suffix(":latest").unwrap_or(name);
-        if let Some(mesh) = self.mesh()
-            && !(mesh.wait_for_first_sync().await
-                && (mesh.wait_for_pending_edit(published_name, request_time)).await)
-        {
-            return Err(SelectError::TemplatesOutdated);
-        }
-        if let Some(mesh) = self.mesh() {
-            let is_present = || {
-                (self.list_base_and_published_models().iter())
-                    .any(|model| is_requested(&model.name))
-                    || (self.list_named_templates().iter())
-                        .any(|entry| is_requested(entry.template.name()))
-            };
-            mesh.wait_for_recent_publication(request_time, is_present)
-                .await;
-        }
-        models = self.list_base_and_published_models();
         if let Some(index) = models.iter().rposition(|model| is_requested(&model.name)) {
-            return Ok(models.swap_remove(index));
+            return Some(models.swap_remove(index));
         }
         let templates = self.list_named_templates();
         let template = templates
             .iter()
             .find(|entry| is_requested(entry.template.name()));
-        template.map(SelectedModel::from).ok_or_else(|| {
-            let names: Vec<&str> = (models.iter().map(|model| model.name.as_str()))
-                .chain(templates.iter().map(|entry| entry.template.name()))
-                .collect();
-            SelectError::NotFound {
-                name: name.to_owned(),
-                available_names: names.join(", "),
+        template.map(SelectedModel::from)
+    }
+
+    /// Waits until the box has the current template of `name`, or may answer without it.
+    pub async fn select_model(&self, name: Option<&str>) -> Result<SelectedModel, SelectError> {
+        let name = name.unwrap_or_default();
+        let base_model = self
+            .find_model(name)
+            .filter(|model| model.template_text.is_none());
+        let is_template_current = match self.mesh() {
+            None if base_model.is_some() => None,
+            None => self.check_mesh_files().map(|()| None)?,
+            // No template can be published under a name that is derived from the model file.
+            Some(mesh)
+                if name.is_empty()
+                    || base_model.is_some() && !self.model_info().has_custom_name =>
+            {
+                Some(mesh.currency().is_current())
             }
+            Some(mesh) => {
+                let is_base = base_model.is_some();
+                let result = mesh.wait_for_template(strip_tag(name), is_base).await;
+                Some(result.map_err(|TextTimeout| SelectError::TextTimeout {
+                    name: name.to_owned(),
+                })?)
+            }
+        };
+        if let Some(model) = self.find_model(name) {
+            return Ok(SelectedModel {
+                is_template_current,
+                ..model
+            });
+        }
+        let names = self.list_models().into_iter().map(|model| model.name);
+        let available_names = Vec::from_iter(names).join(", ");
+        let name = name.to_owned();
+        Err(match is_template_current {
+            Some(false) => SelectError::NotCurrent {
+                name,
+                available_names,
+            },
+            _ => SelectError::NotFound {
+                name,
+                available_names,
+            },
         })
     }
+}
+
+fn strip_tag(name: &str) -> &str {
+    name.strip_suffix(":latest").unwrap_or(name)
 }
 
 /// `models` starts with the base model. A template of the same name takes precedence.

@@ -12,9 +12,9 @@ use tokio::time::Instant;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum WaitCause {
-    /// Reading and tokenizing the request. This and `Sync` precede the submission to the node.
+    /// Reading and tokenizing the request.
     Request,
-    /// The check for newer templates after a start or a pause.
+    /// The quorum read after a start, a pause or an outage, or the download of a newer text.
     Sync,
     Queue,
     /// Reading and importing cached or fetched state.
@@ -44,6 +44,10 @@ impl CauseTimer {
     pub fn set_cause(&mut self, cause: WaitCause) {
         *self.earlier_durations.entry(self.cause).or_default() += self.start_time.elapsed();
         (self.cause, self.start_time) = (cause, Instant::now());
+    }
+
+    pub fn cause(&self) -> WaitCause {
+        self.cause
     }
 
     /// Returns the longest total duration of one cause, and that cause.
@@ -129,6 +133,15 @@ impl PromptMonitor {
         self.finish_step(self.prompt_tokens);
         self.set_cause(WaitCause::Generation);
         self.state.lock().saved_time_s = Some(saved_time_s);
+    }
+
+    /// Discards the time for which tokens were generated ahead of a [`WaitCause::Sync`].
+    pub(crate) fn discard_generation_time(&self) {
+        let timer = &mut self.state.lock().timer;
+        timer.earlier_durations.remove(&WaitCause::Generation);
+        if timer.cause == WaitCause::Generation {
+            timer.start_time = Instant::now();
+        }
     }
 
     pub fn get_progress(&self) -> PromptProgress {

@@ -39,17 +39,28 @@ pub struct AnswerSummary {
     /// Includes the time in the queue.
     pub prefill_duration: Duration,
     pub decode_duration: Duration,
-    /// Of the published template that the box inserted.
-    pub template_version: Option<u64>,
+    pub template: TemplateSummary,
     pub wait: Wait,
+}
+
+/// What a response says about the template that the box inserted.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct TemplateSummary {
+    /// Of a published template.
+    pub version: Option<u64>,
+    /// `None` on a box without a mesh.
+    pub is_current: Option<bool>,
 }
 
 impl AnswerSummary {
     /// Returns the `kvmesh` object of a response.
     pub fn describe_sources(&self) -> serde_json::Value {
         let mut object = serde_json::json!(self.sources);
-        if let Some(version) = self.template_version {
+        if let Some(version) = self.template.version {
             object["template_version"] = version.into();
+        }
+        if let Some(is_current) = self.template.is_current {
+            object["is_template_current"] = is_current.into();
         }
         object
     }
@@ -74,7 +85,7 @@ pub struct Answer {
     pending_events: VecDeque<AnswerEvent>,
     sources: TokenSources,
     completion_tokens: usize,
-    template_version: Option<u64>,
+    template: TemplateSummary,
     load_duration: Duration,
     start_time: Instant,
     prefill_duration: Duration,
@@ -91,7 +102,7 @@ impl Answer {
         parser: ToolCallParser,
         validator: OutputValidator,
         allows_parallel_calls: bool,
-        template_version: Option<u64>,
+        template: TemplateSummary,
         wait_timer: WaitTimer,
     ) -> Self {
         wait_timer.record_submission(completion.monitor.clone());
@@ -106,7 +117,7 @@ impl Answer {
             pending_events: VecDeque::new(),
             sources: TokenSources::default(),
             completion_tokens: 0,
-            template_version,
+            template,
             load_duration: wait_timer.elapsed(),
             start_time: Instant::now(),
             prefill_duration: Duration::ZERO,
@@ -261,7 +272,7 @@ impl Answer {
                 finish_reason,
                 wait: self.wait_timer.finish_wait(),
                 sources: self.sources,
-                template_version: self.template_version,
+                template: self.template,
                 completion_tokens: self.completion_tokens,
                 load_duration: self.load_duration,
                 prefill_duration: self.prefill_duration,

@@ -13,7 +13,7 @@ use super::sampling::SamplingOptions;
 use super::schemas::{AdmittedSchemas, admit_schemas};
 use super::tools::{ToolChoice, list_callable_tools};
 use super::{ApiError, Server};
-use crate::answer::{Answer, OutputValidator, RepetitionDetector, ToolCallParser};
+use crate::answer::{Answer, OutputValidator, RepetitionDetector, TemplateSummary, ToolCallParser};
 use crate::status::waits::WaitTimer;
 
 const SHARED_PREFIX_HEADER: &str = "Kvmesh-Shared-Prefix-Bytes";
@@ -143,7 +143,7 @@ impl Server {
             max_tokens,
             is_streamed,
         };
-        // The last wait, so that the template's text is current at the submission.
+        // The last wait, so that the template's text is current at the first token.
         let submission = self.node.submit_to_model(model_name.as_deref(), request);
         let (model, completion) = wait_timer.measure_sync(submission).await?;
         Ok(Answer::new(
@@ -153,7 +153,10 @@ impl Server {
             validator,
             // A small model that may only emit calls can repeat them until the token limit.
             allows_parallel_calls.unwrap_or(tool_choice == ToolChoice::Auto),
-            model.template_version,
+            TemplateSummary {
+                version: model.template_version,
+                is_current: model.is_template_current,
+            },
             wait_timer,
         )
         .with_repetition_detector(repetition_detector))

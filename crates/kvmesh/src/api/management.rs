@@ -51,7 +51,11 @@ async fn get_local_status(
     headers: HeaderMap,
     query: Result<Query<StatusQuery>, QueryRejection>,
 ) -> Result<Json<LocalStatus>, ApiError> {
-    let probe = match parse_query(query)?.probe {
+    let is_probe = parse_query(query)?.probe;
+    if let Some(mesh) = server.node.mesh() {
+        mesh.currency().check_currency(is_probe).await;
+    }
+    let probe = match is_probe {
         true => {
             Some(ProbeResult::measure(&server.node, &*server.disk, &server.join_addresses).await)
         }

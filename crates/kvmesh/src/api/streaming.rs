@@ -16,6 +16,8 @@ use crate::answer::{Answer, AnswerEvent};
 
 /// A prefill can take minutes. This is below the read timeouts of common proxies and HTTP libraries.
 pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(4);
+/// A refusal has its own status for at least this long, which outlasts the wait for an unknown name.
+const MIN_STATUS_TIMEOUT: Duration = Duration::from_millis(2500);
 
 pub trait StreamFormat: Send + 'static {
     const CONTENT_TYPE: &'static str;
@@ -37,7 +39,8 @@ pub async fn stream_answer<F: StreamFormat>(
     format: F,
 ) -> Result<Response, ApiError> {
     let mut events = Box::pin(answer.map_ok(|answer| answer.into_stream().err_into()));
-    let events = match tokio::time::timeout(KEEP_ALIVE_INTERVAL, &mut events).await {
+    let status_timeout = format.get_keep_alive_interval().max(MIN_STATUS_TIMEOUT);
+    let events = match tokio::time::timeout(status_timeout, &mut events).await {
         Ok(result) => result?.left_stream(),
         Err(_) => events.try_flatten_stream().right_stream(),
     };

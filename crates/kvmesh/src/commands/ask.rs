@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use kvmesh_core::template::normalize_text;
-use kvmesh_node::{PromptProgress, TokenSources};
+use kvmesh_node::{PromptProgress, TokenSources, WaitCause};
 use parking_lot::Mutex;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -84,16 +84,14 @@ pub fn ask_question(options: AskOptions, output: Output) -> anyhow::Result<()> {
             prompt_tokens,
             ..
         } = (*progress.lock())?;
-        Some(format!(
-            ". {}: {ready_tokens} of {prompt_tokens} tokens",
-            describe_cause(cause)
-        ))
+        let description = describe_cause(cause);
+        Some(match cause {
+            WaitCause::Sync => format!(". {description}"),
+            _ => format!(". {description}: {ready_tokens} of {prompt_tokens} tokens"),
+        })
     };
-    let mut event = run_with_progress_details(
-        "The box is reading the prompt",
-        describe_progress,
-        read_event,
-    )?;
+    let mut event =
+        run_with_progress_details("Waiting for the answer", describe_progress, read_event)?;
     let ttft_s = start_time.elapsed().as_secs_f64();
     let mut answer = String::new();
     loop {
@@ -113,13 +111,18 @@ pub fn ask_question(options: AskOptions, output: Output) -> anyhow::Result<()> {
     // Absent from the answer of a box with 0.4.0.
     let wait = Wait::deserialize(&event["kvmesh_wait"]).ok();
     output.print_result(
-        json!({"answer": answer, "done_reason": event["done_reason"], "prefill_time_s": ttft_s, "kvmesh": sources, "kvmesh_wait": wait}),
+        json!({"answer": answer, "done_reason": event["done_reason"], "prefill_time_s": ttft_s, "kvmesh": event["kvmesh"], "kvmesh_wait": wait}),
         "",
     )?;
     if !output.is_json {
         if event["done_reason"] == "length" {
             eprintln!(
                 "warning: the answer is cut off: it reached --max-tokens or the end of the context, or kept repeating itself."
+            );
+        }
+        if options.template.is_some() && event["kvmesh"]["is_template_current"] == false {
+            eprintln!(
+                "warning: the template may be outdated, because the box could not check for a newer one; run `kvmesh doctor`."
             );
         }
         let saving = (wait.filter(|wait| wait.saved_time_s >= 0.05))

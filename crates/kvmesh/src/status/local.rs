@@ -6,6 +6,7 @@ use std::sync::Arc;
 use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_engine::StateReuse;
+use kvmesh_net::log::Currency;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_node::NodeStatus;
 use serde::{Deserialize, Serialize};
@@ -210,8 +211,22 @@ fn find_membership_problem(
         Some(_) => {
             let summary = format!("No other box has answered at {join_addresses:?}");
             return (expects_peers && is_alone)
-                .then(|| Problem::new(ProblemKind::NotJoined, summary));
+                .then(|| Problem::new(ProblemKind::NotJoined, summary))
+                .or_else(|| find_currency_problem(mesh.currency().get_currency()));
         }
     };
     Some(Problem::new(ProblemKind::NotAdmitted, summary))
+}
+
+fn find_currency_problem(currency: Currency) -> Option<Problem> {
+    let event = match currency {
+        Currency::Current => return None,
+        Currency::Starting => "it started",
+        Currency::Resumed => "it was paused",
+        Currency::AfterOutage => "its network failed",
+    };
+    let summary = format!(
+        "This box is not current: it has not reached the quorum since {event}, so its templates may be outdated"
+    );
+    Some(Problem::new(ProblemKind::NotCurrent, summary))
 }

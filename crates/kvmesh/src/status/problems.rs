@@ -23,6 +23,7 @@ pub enum ProblemKind {
     #[serde(rename = "no_witness")]
     NoSyncedPeer,
     Isolated,
+    NotCurrent,
     WrongState,
     Unreachable,
     Incompatible,
@@ -58,6 +59,8 @@ impl ProblemKind {
                 "Start another box of the building, or have the operator revoke those that are gone for good."),
             Self::Isolated => ("Cut off",
                 "Check the box's Wi-Fi, and that other boxes are running. It catches up by itself."),
+            Self::NotCurrent => ("Templates not checked",
+                "It answers with the texts that it has, and keeps trying. Check its Wi-Fi. If that works, too many quorum members are off, which the operator's `kvmesh status --building` lists."),
             Self::WrongState => ("Sent wrong state",
                 "One report can be false; if several boxes agree, run `kvmesh revoke`."),
             Self::Unreachable => ("Does not answer",

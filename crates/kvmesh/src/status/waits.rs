@@ -118,7 +118,7 @@ fn get_percentile<T>(sorted_values: &[T], percent: usize) -> Option<&T> {
 pub fn describe_cause(cause: WaitCause) -> &'static str {
     match cause {
         WaitCause::Request => "Reading the request",
-        WaitCause::Sync => "Checking for newer templates after a restart",
+        WaitCause::Sync => "Checking for newer templates",
         WaitCause::Queue => "Queued behind another prompt",
         WaitCause::Import => "Loading cached state",
         WaitCause::Template => "Computing or fetching an uncached template",
@@ -198,10 +198,16 @@ impl WaitTimer {
         self.0.lock().log = None;
     }
 
-    /// Returns `None` before the submission and after the wait.
+    /// Returns `None` while the request is read, and after the wait.
     pub fn get_progress(&self) -> Option<PromptProgress> {
         match &self.0.lock().stage {
             Stage::Submitted { monitor, .. } => Some(monitor.get_progress()),
+            Stage::Received(timer) if timer.cause() == WaitCause::Sync => Some(PromptProgress {
+                cause: WaitCause::Sync,
+                prompt_tokens: 0,
+                ready_tokens: 0,
+                remaining_time_s: 0.0,
+            }),
             Stage::Received(_) | Stage::Finished(_) => None,
         }
     }

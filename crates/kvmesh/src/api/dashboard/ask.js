@@ -97,7 +97,7 @@ class WaitIndicator {
     this.#text.textContent = isStalled
       ? `The box has sent nothing for ${formatDuration(idleMs / 1000)}. Keep waiting, or stop and ask again.`
       : `${Math.floor((performance.now() - this.#startTime) / 1000)} s: ${this.#describeProgress()}`;
-    if (this.#progress) Object.assign(this.#bar, { max: this.#progress.prompt_tokens, value: this.#progress.ready_tokens });
+    if (this.#progress?.prompt_tokens) Object.assign(this.#bar, { max: this.#progress.prompt_tokens, value: this.#progress.ready_tokens });
   }
 
   #describeProgress() {
@@ -133,6 +133,7 @@ async function askQuestion(event) {
   const content = input.value;
   const textElement = createElement("p", "answer-text");
   const indicator = new WaitIndicator();
+  const isTemplateSelected = modelSelect.value !== modelNames[0];
   const answer = createElement("div", "answer", createElement("strong", "", content), textElement, indicator.element);
   getElement("answers").prepend(answer);
   input.value = "";
@@ -143,6 +144,9 @@ async function askQuestion(event) {
     const finalLine = await streamAnswer(content, textElement, indicator);
     if (finalLine.done_reason === "length") {
       answer.append(createElement("div", "problem", "The answer is cut off: it became too long."));
+    }
+    if (isTemplateSelected && finalLine.kvmesh.is_template_current === false) {
+      answer.append(createElement("div", "problem", "The template may be outdated: this box could not check for a newer one."));
     }
     answer.append(...createSummaryElements(finalLine, indicator.waitSeconds));
   } catch (error) {
