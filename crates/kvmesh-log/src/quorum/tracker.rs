@@ -19,6 +19,8 @@ pub enum Goal {
     Write,
     /// Like `Write`, but all members that are not revoked also suffice: the revoked ones may be gone.
     Revocation,
+    /// The read before a revocation, with the same exception.
+    RevocationRead,
     /// Every later write discovers the proposed set of this entry, and the caller has every earlier one.
     Handover(EntryId),
     /// The members of a new set have the caller's log.
@@ -90,7 +92,7 @@ impl QuorumTracker {
         let sets = self.active.sets.iter();
         sets.filter(|set| self.goal != Goal::Handover(set.entry_id))
             .map(|set| match self.goal {
-                Goal::Read => (set, compute_read_size(set.members.len())),
+                Goal::Read | Goal::RevocationRead => (set, compute_read_size(set.members.len())),
                 _ => (set, compute_write_size(set.members.len())),
             })
     }
@@ -105,8 +107,10 @@ impl QuorumTracker {
             .count();
         let required_count = match self.goal {
             _ if self.active.has_unknown_set => reached_count + 1,
-            Goal::Read if self.active.is_usable() => 0,
-            Goal::Read => compute_read_size(membership.box_count).min(MIN_COPY_COUNT),
+            Goal::Read | Goal::RevocationRead if self.active.is_usable() => 0,
+            Goal::Read | Goal::RevocationRead => {
+                compute_read_size(membership.box_count).min(MIN_COPY_COUNT)
+            }
             Goal::Write | Goal::Revocation => membership.box_count.min(MIN_COPY_COUNT),
             Goal::Handover(_) | Goal::Transfer => 0,
         };
@@ -135,7 +139,7 @@ impl QuorumTracker {
         let has_all_remaining = remaining.iter().all(|id| self.responses.contains_key(id));
         let may_omit_revoked = match self.goal {
             Goal::Read | Goal::Write | Goal::Transfer => revoked.is_empty(),
-            Goal::Revocation => true,
+            Goal::Revocation | Goal::RevocationRead => true,
             // Then every read quorum has a member that knows the new set.
             Goal::Handover(_) => revoked.len() < compute_read_size(set.members.len()),
         };

@@ -14,6 +14,9 @@ pub(crate) trait MemberDirectory: Send + Sync {
 
     fn is_revoked(&self, id: &NodeId) -> bool;
 
+    /// Whether this box lists no other member only because it has not reached a join address.
+    fn has_yet_to_join(&self) -> bool;
+
     /// The reachable neighbors, nearest first.
     fn list_nearby_peers(&self) -> Vec<NodeId>;
 

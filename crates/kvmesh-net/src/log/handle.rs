@@ -89,6 +89,7 @@ impl Log {
         platform.spawn(log.clone().serve_requests(requests));
         platform.spawn(log.clone().run_driver());
         platform.spawn(log.clone().run_saver());
+        platform.spawn(log.clone().catch_up_as_member());
         platform.spawn(log.clone().retry_unread_segments());
         log
     }

@@ -113,6 +113,11 @@ impl MemberDirectory for Mutex<State> {
         self.lock().records.is_revoked(id)
     }
 
+    fn has_yet_to_join(&self) -> bool {
+        let state = self.lock();
+        state.reconciler.gate.has_yet_to_join(&state.records)
+    }
+
     fn list_nearby_peers(&self) -> Vec<NodeId> {
         self.lock().link_table.nearby_peers().to_vec()
     }
