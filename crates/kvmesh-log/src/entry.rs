@@ -424,3 +424,6 @@ fn check_limit(parameter: &str, actual: usize, limit: usize) -> Result<(), Entry
     }
     Ok(())
 }
+
+#[cfg(test)]
+mod tests;

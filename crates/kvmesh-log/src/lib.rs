@@ -11,6 +11,8 @@ pub mod quorum;
 mod register;
 pub mod sync;
 pub mod templates;
+#[cfg(test)]
+mod test_support;
 
 pub use blob::{BlobRef, MAX_BLOB_BYTES, TextBlob};
 pub use change::Change;

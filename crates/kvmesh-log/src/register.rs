@@ -261,3 +261,6 @@ impl FromIterator<Arc<Entry>> for Register {
         register
     }
 }
+
+#[cfg(test)]
+mod tests;

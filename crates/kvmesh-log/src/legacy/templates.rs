@@ -107,3 +107,6 @@ fn derive_nonce(record: &Record) -> [u8; 16] {
     nonce[..record.id.0.len()].copy_from_slice(&record.id.0);
     nonce
 }
+
+#[cfg(test)]
+mod tests;

@@ -7,7 +7,7 @@ mod note;
 mod revision;
 mod rollback;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

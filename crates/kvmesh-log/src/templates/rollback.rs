@@ -70,6 +70,13 @@ impl<'a> TemplateHistory<'a> {
             if !is_text_unchanged {
                 return Ok(None);
             }
+            // A missing edit may have changed the text in between.
+            for entry in history[..change_count]
+                .iter()
+                .filter(|entry| !entry.is_imported())
+            {
+                self.find_predecessor(entry)?;
+            }
             match self.find_predecessor(end) {
                 // An earlier release did not keep the record that ended the staging.
                 Ok(Some(entry))
