@@ -19,6 +19,7 @@ use super::persistence::StoredLog;
 use super::replica::{Replica, Topology};
 use super::segments::Segments;
 use super::store::StoreTasks;
+use super::templates::TemplateTexts;
 use crate::transport::{Service, Transport};
 
 #[derive(Debug, thiserror::Error)]
@@ -47,6 +48,7 @@ pub(super) struct Inner {
     pub segments: tokio::sync::Mutex<Segments>,
     pub encodings: tokio::sync::Mutex<EncodingCache>,
     pub store_tasks: Mutex<StoreTasks>,
+    pub template_texts: TemplateTexts,
     /// One channel per subscriber, because a channel wakes its receivers in random order.
     subscribers: Mutex<Vec<watch::Sender<()>>>,
     pub driver_wakeup: Notify,
@@ -78,6 +80,7 @@ impl Log {
             segments: stored.segments.into(),
             encodings: Default::default(),
             store_tasks: Mutex::default(),
+            template_texts: TemplateTexts::default(),
             subscribers: Mutex::default(),
             driver_wakeup: Notify::new(),
             saver_wakeup: Notify::new(),

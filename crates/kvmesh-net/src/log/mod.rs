@@ -15,6 +15,7 @@ mod replica;
 mod segments;
 mod server;
 mod store;
+mod templates;
 
 pub use currency::CurrencyMonitor;
 pub(crate) use directory::MemberDirectory;

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::handle::{Inner, Mesh};
-use super::state::{MeshConfig, State};
+use super::state::{MeshChange, MeshConfig, State};
 use crate::log::{Log, StoredLog};
 use crate::transport::{Service, Transport};
 
@@ -55,6 +55,14 @@ impl Mesh {
             inner: Arc::new(inner),
         };
         mesh.import_old_records(&records);
+        mesh.log().load_templates().await;
+        let state = mesh.inner.state.clone();
+        let notify = move || {
+            state
+                .lock()
+                .notify_subscribers(MeshChange::PublishedTemplates)
+        };
+        platform.spawn(mesh.log().clone().follow_templates(notify));
         mesh.expect_congestion();
         mesh.publish_membership(None);
         mesh.lock_state().schedule_link_selection();

@@ -332,7 +332,7 @@ impl State {
         }
     }
 
-    fn notify_subscribers(&mut self, change: MeshChange) {
+    pub fn notify_subscribers(&mut self, change: MeshChange) {
         self.subscribers
             .retain(|subscriber| subscriber.send(change.clone()).is_ok());
     }

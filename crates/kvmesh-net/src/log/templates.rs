@@ -1,0 +1,165 @@
+//! The published templates. Only the texts in effect and the staged ones are in memory.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvmesh_log::templates::{PublishedTemplate, TemplateEntries, list_template_names};
+use kvmesh_log::{BlobRef, Entry, Key, NameHash, Register, TextBlob};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+
+use super::handle::Log;
+
+/// After a read error. A peer's copy may arrive earlier.
+const READ_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct TemplateTexts {
+    /// By [`kvmesh_log::Value::get_text_ref`]. Locked after the replica.
+    texts: Mutex<BTreeMap<BlobRef, TextBlob>>,
+    load_lock: tokio::sync::Mutex<()>,
+}
+
+fn get_text_ref(entry: &Entry) -> Option<BlobRef> {
+    entry.body().value.get_text_ref()
+}
+
+impl Log {
+    /// In name order. A template whose new text is not loaded yet has its previous one.
+    pub fn get_published_templates(&self) -> Vec<PublishedTemplate> {
+        let mut templates: Vec<_> = self.read(|register| {
+            let names = list_template_names(register).into_iter();
+            names
+                .filter_map(|name| self.assemble_template(register, name))
+                .collect()
+        });
+        templates.sort_by(|left, right| left.name.cmp(&right.name));
+        templates
+            .iter_mut()
+            .for_each(|template| self.remove_revoked_boxes(template));
+        templates
+    }
+
+    /// Returns `None` if the template `name` is removed, or this box has none of its texts.
+    pub fn get_published_template(&self, name: &str) -> Option<PublishedTemplate> {
+        let mut template =
+            self.read(|register| self.assemble_template(register, NameHash::compute(name)))?;
+        self.remove_revoked_boxes(&mut template);
+        Some(template)
+    }
+
+    /// Returns the blob of the entry in effect for `name`, if its text is not loaded. Unless
+    /// [`Self::has_blob`] is false or the read fails, [`Self::load_templates`] ends that state.
+    pub fn get_pending_text(&self, name: &str) -> Option<BlobRef> {
+        self.read(|register| {
+            let entry = register.get_effective(&Key::Template(NameHash::compute(name)))?;
+            let is_loaded = self
+                .inner
+                .template_texts
+                .texts
+                .lock()
+                .contains_key(&get_text_ref(entry)?);
+            entry.blob().filter(|_| !is_loaded)
+        })
+    }
+
+    fn assemble_template(&self, register: &Register, name: NameHash) -> Option<PublishedTemplate> {
+        let texts = self.inner.template_texts.texts.lock();
+        let find_text = |entry: &Entry| texts.get(&get_text_ref(entry)?);
+        let entries =
+            TemplateEntries::select_available(register, name, |entry| find_text(entry).is_some());
+        let [text, staged_text] =
+            [entries.text, entries.staged_text].map(|entry| find_text(entry?));
+        Some(PublishedTemplate {
+            name: text.or(staged_text)?.name.clone(),
+            version: entries.version,
+            text: text.map(|blob| blob.text.clone()),
+            staged_text: staged_text.map(|blob| blob.text.clone()),
+            trusted_boxes: entries.list_trusted_boxes(),
+        })
+    }
+
+    fn remove_revoked_boxes(&self, template: &mut PublishedTemplate) {
+        template
+            .trusted_boxes
+            .retain(|id| !self.directory().is_revoked(id));
+    }
+
+    /// Reads the texts of the current entries from flash, and frees the replaced ones. Returns false
+    /// if a read has failed. The future may be dropped.
+    pub async fn load_templates(&self) -> bool {
+        let TemplateTexts { texts, load_lock } = &self.inner.template_texts;
+        let _guard = load_lock.lock().await;
+        let mut failed_blobs = BTreeSet::new();
+        loop {
+            let mut entries = self.select_served_entries(&failed_blobs);
+            let text_refs: BTreeSet<_> = entries
+                .iter()
+                .filter_map(|entry| get_text_ref(entry))
+                .collect();
+            entries.retain(|entry| {
+                get_text_ref(entry).is_some_and(|text| !texts.lock().contains_key(&text))
+            });
+            if entries.is_empty() {
+                texts.lock().retain(|text, _| text_refs.contains(text));
+                return failed_blobs.is_empty();
+            }
+            for entry in entries {
+                match (get_text_ref(&entry), self.read_text(&entry).await) {
+                    (Some(text_ref), Some(text)) => _ = texts.lock().insert(text_ref, text),
+                    _ => failed_blobs.extend(entry.blob()),
+                }
+            }
+        }
+    }
+
+    /// Returns the entries whose texts belong in memory, if all but `failed_blobs` can be read.
+    fn select_served_entries(&self, failed_blobs: &BTreeSet<BlobRef>) -> Vec<Arc<Entry>> {
+        let replica = self.lock_replica();
+        let texts = self.inner.template_texts.texts.lock();
+        let is_available = |entry: &Entry| {
+            get_text_ref(entry).is_some_and(|text| texts.contains_key(&text))
+                || entry
+                    .blob()
+                    .is_some_and(|blob| replica.has_blob(&blob) && !failed_blobs.contains(&blob))
+        };
+        list_template_names(&replica.register)
+            .into_iter()
+            .map(|name| TemplateEntries::select_available(&replica.register, name, is_available))
+            .flat_map(|entries| [entries.text, entries.staged_text])
+            .flatten()
+            .cloned()
+            .collect()
+    }
+
+    async fn read_text(&self, entry: &Entry) -> Option<TextBlob> {
+        let result = self.read_blob(&entry.blob()?).await;
+        let blob = result
+            .inspect_err(|error| tracing::warn!(%error, "cannot read a template's text"))
+            .ok()??;
+        let result = entry.decode_text(&self.operator_key(), &blob);
+        result
+            .inspect_err(|error| tracing::warn!(%error, "cannot decode a template's text"))
+            .ok()
+    }
+
+    /// Keeps the texts loaded, and calls `notify` after each change of the templates.
+    pub(crate) async fn follow_templates(self, notify: impl Fn()) {
+        let mut changes = self.subscribe();
+        let mut previous_templates = Vec::new();
+        loop {
+            let is_complete = self.load_templates().await;
+            let templates = self.get_published_templates();
+            if templates != previous_templates {
+                previous_templates = templates;
+                notify();
+            }
+            if is_complete {
+                _ = changes.changed().await;
+            } else {
+                _ = timeout(READ_RETRY_INTERVAL, changes.changed()).await;
+            }
+        }
+    }
+}
