@@ -195,20 +195,6 @@ pub struct TreeStatus {
     pub is_leaf: bool,
 }
 
-/// The low half of the nonce of a box that accepts dictionaries. Boxes of 0.5.0 reject a new field,
-/// and draw the whole nonce at random.
-const NONCE_TAG: u16 = u16::from_le_bytes(*b"d1");
-
-impl TreeStatus {
-    pub fn create_nonce(random_bits: u16) -> u32 {
-        u32::from(random_bits) << 16 | u32::from(NONCE_TAG)
-    }
-
-    pub fn accepts_dictionaries(self) -> bool {
-        self.nonce as u16 == NONCE_TAG
-    }
-}
-
 pub type BatchId = [u8; 8];
 
 #[derive(Serialize, Deserialize)]

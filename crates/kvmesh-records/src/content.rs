@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kvmesh_core::codec::{DecodeError, decode};
 use kvmesh_core::digest::{Digest, Fingerprint};
 use kvmesh_core::identity::{NodeId, PublicKey};
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,8 @@ pub struct Member {
     pub fingerprint: Fingerprint,
     /// The invitation that enrolled the box.
     pub invitation: PublicKey,
+    /// The highest that the box spoke when it was last heard of. 1 for releases up to 0.7.0.
+    pub protocol_version: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +61,14 @@ pub struct MembershipBody {
     pub certificate: Certificate,
     pub address: SocketAddr,
     pub fingerprint: Fingerprint,
+    pub protocol_version: u8,
+}
+
+impl MembershipBody {
+    /// The bodies of releases up to 0.7.0 end before `protocol_version`.
+    pub(crate) fn decode(body: &[u8]) -> Result<Self, DecodeError> {
+        decode(body).or_else(|_| decode(&[body, &[1]].concat()))
+    }
 }
 
 #[derive(Serialize, Deserialize)]

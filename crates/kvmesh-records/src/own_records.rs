@@ -43,7 +43,7 @@ pub(crate) fn get_generation(membership: &Record) -> u64 {
 }
 
 fn decode_certificate(body: &[u8]) -> Option<Certificate> {
-    Some(decode::<MembershipBody>(body).ok()?.certificate)
+    Some(MembershipBody::decode(body).ok()?.certificate)
 }
 
 /// Returns the version with which `body` supersedes `previous`.
@@ -109,7 +109,7 @@ impl OwnRecords {
         self.credentials.certificate = certificate.clone();
         self.certificate_source = CertificateSource::ReceivedRecord;
         let (own, _) = self.published.get(&self.get_membership_key())?;
-        let body = decode(&own.body).ok()?;
+        let body = MembershipBody::decode(&own.body).ok()?;
         Some(
             encode(&MembershipBody {
                 certificate,

@@ -201,7 +201,8 @@ fn decode_content(
                 certificate,
                 address,
                 fingerprint,
-            } = decode(body).map_err(RecordError::from_cause)?;
+                protocol_version,
+            } = MembershipBody::decode(body).map_err(RecordError::from_cause)?;
             if slot != 0 || !certificate.is_valid(operator, &signer) {
                 return Err(RecordError(format!(
                     "box {signer:?} has no valid certificate"
@@ -213,6 +214,7 @@ fn decode_content(
                 address,
                 fingerprint,
                 invitation: certificate.invitation,
+                protocol_version,
             })))
         }
         Topic::Member(topic) => {

@@ -82,7 +82,7 @@ impl Mesh {
 
     /// Only a session shows the release of `peer`.
     fn may_retain_revisions(&self, peer: &NodeId) -> bool {
-        self.transport().is_legacy_peer(peer) != Some(true)
+        self.transport().get_protocol_version(peer) != Some(1)
     }
 
     /// Resolves once this box serves some peers after its start, or has found no synced peer in time.
@@ -216,7 +216,7 @@ impl Mesh {
                 .broadcast
                 .create_withheld_confirmation(record);
             let request = match request {
-                Some(request) if self.transport().is_legacy_peer(&peer) == Some(false) => {
+                Some(request) => {
                     request.into()
                 }
                 _ => Request::Confirm(record.as_ref().into()),

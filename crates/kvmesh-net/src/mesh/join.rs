@@ -21,7 +21,7 @@ use super::handle::Mesh;
 use super::join_schedule::JoinSchedule;
 use super::state::State;
 use super::sync::DOWNLOAD_POLL_INTERVAL;
-use crate::transport::{Identification, PathLoad};
+use crate::transport::{Identification, PROTOCOL_VERSION, PathLoad};
 
 /// How long a join may take before its address is identified again.
 const FIRST_REIDENTIFICATION_DELAY: Duration = Duration::from_secs(3);
@@ -61,6 +61,7 @@ impl Mesh {
             certificate,
             address,
             fingerprint: self.inner.fingerprint,
+            protocol_version: PROTOCOL_VERSION,
         };
         if let Err(error) = state.publish(
             Topic::Membership,

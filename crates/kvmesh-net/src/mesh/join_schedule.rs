@@ -17,7 +17,7 @@ use crate::transport::{Identification, IdentifySchedule, PathLoad};
 const ROUND_DURATION: Duration = Duration::from_secs(6);
 /// Repeats a request soon after an ordinary loss.
 const FIRST_ROUND_DURATION: Duration = Duration::from_secs(2);
-/// Plain requests, which are all that a box before 0.4.0 answers.
+/// Plain requests, which suffice on a healthy path.
 const REQUEST_COUNT: u32 = 3;
 /// If one packet in ten arrives, a loss probe is then answered after 5 s on average.
 const PROBE_COUNT: f64 = 18.0;

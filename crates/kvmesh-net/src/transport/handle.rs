@@ -262,9 +262,9 @@ impl Transport {
         self.datagrams.sessions.lock().has_session(peer)
     }
 
-    /// Whether `peer` runs a release before 0.5.0. `None` without a session.
-    pub fn is_legacy_peer(&self, peer: &NodeId) -> Option<bool> {
-        self.datagrams.sessions.lock().is_legacy_peer(peer)
+    /// The version that the last handshake with `peer` has selected.
+    pub fn get_protocol_version(&self, peer: &NodeId) -> Option<u8> {
+        self.datagrams.sessions.lock().get_protocol_version(peer)
     }
 
     /// The largest request that crosses any path in the next packet to `peer`, which may be a handshake.

@@ -23,11 +23,11 @@ use super::packet::{PacketSocket, take_array};
 use super::packet_kind::PacketKind;
 use super::repetition::{COPY_INTERVAL, MAX_COPY_COUNT};
 
-/// Makes a plain request as long as its response without a trailer, which prevents amplification.
-const REQUEST_PADDING: [u8; 32] = [0; 32];
+/// Makes a plain request as long as its response, which prevents amplification. Releases up to 0.7.0
+/// send and answer only paddings that are one byte shorter, so their boxes look switched off.
+const REQUEST_PADDING: [u8; 33] = [0; 33];
 /// Makes a loss probe a third as long as its responses, which is QUIC's limit on amplification.
-/// Boxes before 0.4.0 do not respond to it.
-const PROBE_PADDING: [u8; 221] = [0; 221];
+const PROBE_PADDING: [u8; 222] = [0; 222];
 /// Above this round-trip time, full queues may have dropped the copies, and more would add to them.
 const MAX_UNCONGESTED_ROUND_TRIP_TIME: Duration = Duration::from_millis(600);
 /// A path that delivers this many of the copies needs no repetition.
@@ -99,7 +99,7 @@ struct Response {
     kind: ResponseKind,
 }
 
-/// Told by the bytes after the ID, which boxes before 0.4.0 ignore.
+/// Told by the bytes after the ID.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum ResponseKind {
     /// No bytes.

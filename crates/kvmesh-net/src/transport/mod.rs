@@ -30,6 +30,7 @@ mod sessions;
 mod silence_probes;
 mod stream;
 mod tls;
+mod version;
 mod x25519;
 
 pub use circuit_breaker::BreakerExemption;
@@ -44,3 +45,4 @@ pub use retry::{CallProgress, CallResponse, RetryStep};
 pub use service::{MAX_CREDENTIAL_BYTES, PeerDirectory, Service, TransportError};
 pub use sessions::SAFE_DATAGRAM_BYTES;
 pub use stream::Stream;
+pub use version::PROTOCOL_VERSION;

@@ -14,7 +14,8 @@ use super::chacha_poly::{ChaChaPoly, TAG_BYTES};
 use super::x25519::X25519KeyPair;
 
 const PROTOCOL_NAME: &str = "Noise_KK_25519_ChaChaPoly_BLAKE2s";
-const PROLOGUE_PREFIX: &[u8] = b"kvmesh datagrams 1";
+/// Later releases keep it, and negotiate their version in the payload.
+const PROLOGUE_PREFIX: &[u8] = b"kvmesh datagrams 2";
 /// The ephemeral key and the tag of either handshake message.
 pub(super) const HANDSHAKE_OVERHEAD_BYTES: usize = 32 + TAG_BYTES;
 

@@ -1,6 +1,6 @@
 //! The first byte of each packet.
 
-/// The high nibble is the wire format version. Each variant's comment lists the fields after this
+/// Each variant's comment lists the fields after this
 /// byte, with their sizes in bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(u8)]
@@ -17,7 +17,7 @@ pub(super) enum PacketKind {
     HandshakeResponse = 0x14,
     /// Session ID, sequence number.
     UnknownSession = 0x15,
-    /// Nonce (8), then 32 zero bytes, or 221 in a loss probe.
+    /// Nonce (8), then 33 zero bytes, or 222 in a loss probe.
     IdentifyRequest = 0x16,
     /// Nonce, the box's ID (32), then 1 byte if it is overloaded, or a checksum (2) in a copy.
     IdentifyResponse = 0x17,

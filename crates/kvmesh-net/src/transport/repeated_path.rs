@@ -35,8 +35,7 @@ impl Drop for RepetitionGuard {
 }
 
 impl Transport {
-    /// Sends each datagram to `address`, and has each reply sent, `copy_count` times. Boxes before
-    /// 0.4.0 drop such datagrams, so `copy_count` must be that of an [`super::Identification`].
+    /// Sends each datagram to `address`, and has each reply sent, `copy_count` times.
     pub fn repeat_packets(&self, address: SocketAddr, copy_count: u8) -> RepetitionGuard {
         let socket = self.socket.clone();
         (socket.repetitions.lock().requests).insert(address, (copy_count, copy_count));

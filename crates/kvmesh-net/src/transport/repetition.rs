@@ -16,7 +16,7 @@ use super::packet_kind::{PacketKind, is_repeatable};
 
 pub(super) const MAX_COPY_COUNT: u8 = 16;
 /// A reply is sent only after the rare arrival of its request, so its copies cost less than further
-/// attempts. Boxes before 0.6.0 send at most 16.
+/// attempts.
 pub(super) const MAX_REPLY_COPY_COUNT: u8 = 32;
 /// Longer than most bursts of loss.
 pub(super) const COPY_INTERVAL: Duration = Duration::from_millis(20);

@@ -17,6 +17,8 @@ use rustls::server::{AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage};
 use rustls::sign::CertifiedKey;
 use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme};
 
+use super::version::VersionRange;
+
 // The DER encodings of Ed25519 keys (RFC 8410), up to the 32 key bytes.
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const PRIVATE_KEY_PREFIX: &[u8] =
@@ -54,6 +56,7 @@ pub(super) fn create_tls_configs(
         )));
     client.resumption = Resumption::disabled();
     client.enable_sni = false;
+    client.alpn_protocols = VersionRange::SUPPORTED.list_alpn_protocols();
 
     let mut server = rustls::ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -61,6 +64,8 @@ pub(super) fn create_tls_configs(
         .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(
             certified_key,
         )));
+    // QUIC refuses a peer without a common protocol, or without any.
+    server.alpn_protocols = client.alpn_protocols.clone();
     server.send_tls13_tickets = 0;
     server.session_storage = Arc::new(NoServerSessionStorage {});
 

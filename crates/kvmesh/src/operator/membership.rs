@@ -63,6 +63,7 @@ pub fn list_members(options: &ViewerOptions, output: Output) -> anyhow::Result<(
             address,
             fingerprint,
             invitation,
+            ..
         } = &**member;
         let is_closed = view.is_invitation_closed(invitation);
         let invitation_state = if is_closed { "closed" } else { "open" };

@@ -34,7 +34,7 @@ impl State {
         (self.broadcast.budget).charge_unpaced(CONSTRUCTION_PACKET_COUNT);
         self.broadcast.tree.insert(Tree {
             epoch,
-            nonce: TreeStatus::create_nonce(self.rng.random()),
+            nonce: self.rng.random(),
             creation_time: Instant::now(),
             is_broken: false,
             edges: BTreeMap::new(),

@@ -87,21 +87,4 @@ impl Mesh {
             state.queue_urgent_pushes(&batch.record_ids, &holders);
         }
     }
-
-    /// Boxes before 0.5.0 are not in the tree.
-    pub(super) fn push_to_legacy_peers(&self, ids: &[RecordId]) {
-        for peer in self.list_legacy_links() {
-            let mut state = self.lock_state();
-            for id in ids {
-                state.link_table.queue_push(&peer, *id, Duration::ZERO);
-            }
-            state.driver_wakeup.notify_one();
-        }
-    }
-
-    pub(super) fn list_legacy_links(&self) -> Vec<NodeId> {
-        let mut peers: Vec<_> = self.lock_state().link_table.links.keys().copied().collect();
-        peers.retain(|peer| self.transport().is_legacy_peer(peer) == Some(true));
-        peers
-    }
 }

@@ -72,7 +72,6 @@ impl Mesh {
         compressed: CompressedBatch,
     ) {
         let record_ids = self.store_batch(sender, &batch, compressed.count_chunks());
-        self.push_to_legacy_peers(&record_ids);
         let relayed_batch = Arc::new(RelayedBatch {
             id,
             content: batch,
@@ -154,7 +153,6 @@ impl Mesh {
         self.receive_announcements(sender, announcements);
         let _ = timeout(DOWNLOAD_TIMEOUT, self.wait_for_downloads(&missing_ids)).await;
         self.lock_state().broadcast.withheld_records.end_relay(&ids);
-        self.push_to_legacy_peers(&missing_ids);
         (self.lock_state()).queue_template_pushes(&missing_ids, &[sender].into(), FALLBACK_DELAY);
     }
 
@@ -195,11 +193,10 @@ impl Mesh {
         batch: &RelayedBatch,
         needs_response: bool,
     ) -> Option<()> {
-        let status = *self.lock_state().get_tree(epoch)?.edges.get(&peer)?;
+        self.lock_state().get_tree(epoch)?.edges.get(&peer)?;
         let mut compressed = batch.compressed.clone();
         if compressed.dictionary_id.is_some() {
-            if status.accepts_dictionaries()
-                && self
+            if self
                     .send_chunks(peer, epoch, batch, &compressed, needs_response)
                     .await?
             {

@@ -118,13 +118,10 @@ impl Mesh {
         }
     }
 
-    /// Whether records that originate here may wait for a batch. Boxes before 0.5.0 push every
-    /// record over all links, so a batch would gain nothing near them.
+    /// Whether records that originate here may wait for a batch.
     pub(in crate::mesh) fn may_withhold_records(&self) -> bool {
-        let has_legacy_link = !self.list_legacy_links().is_empty();
         let state = self.lock_state();
-        !has_legacy_link
-            && state.records.members().len() >= MIN_GOSSIP_MEMBER_COUNT
+        state.records.members().len() >= MIN_GOSSIP_MEMBER_COUNT
             && state.reconciler.gate.is_open()
             && (state.broadcast.batcher_failure_time)
                 .is_none_or(|time| time.elapsed() > BATCHER_RETRY_INTERVAL)
@@ -154,11 +151,8 @@ impl Mesh {
         let candidates = self.lock_state().list_batcher_candidates();
         for candidate in candidates {
             let request = BroadcastRequest::Submit(submission.clone());
-            if self.transport().is_legacy_peer(&candidate) != Some(true)
-                && (self
-                    .call_member(candidate, request, RetryPolicy::EXPEDITED)
-                    .await)
-                    .is_some()
+            let call = self.call_member(candidate, request, RetryPolicy::EXPEDITED);
+            if call.await.is_some()
             {
                 self.lock_state().broadcast.batcher = Some(candidate);
                 return;

@@ -20,6 +20,7 @@ use crate::transport::message::is_between_neighbors;
 use crate::transport::noise::{HANDSHAKE_OVERHEAD_BYTES, SessionId};
 use crate::transport::packet::take_array;
 use crate::transport::packet_kind::PacketKind;
+use crate::transport::version::VersionRange;
 
 /// Covers the attempts of one congested round trip. With fewer, every response arrives after its
 /// handshake or session was dropped, and the attempts never end.
@@ -29,15 +30,19 @@ const MAX_SESSIONS_PER_PEER: usize = MAX_HANDSHAKES_PER_PEER;
 const HANDSHAKE_LIFETIME: Duration = Duration::from_secs(30);
 const ATTEMPTS_WITHOUT_CREDENTIAL: usize = 2;
 /// An upper bound on a repeated handshake packet, less its credential and its message.
-const MAX_HANDSHAKE_HEADER_BYTES: usize = 3 + 4 + 32 + HANDSHAKE_OVERHEAD_BYTES + 24;
+const MAX_HANDSHAKE_HEADER_BYTES: usize = 3 + 4 + 32 + HANDSHAKE_OVERHEAD_BYTES + 27;
 
 /// The encrypted payload of either handshake message.
 #[derive(Serialize, Deserialize)]
 struct HandshakePayload {
+    versions: VersionRange,
+    /// Ignored, so that a later version can add fields.
+    extensions: Bytes,
     epoch: [u8; 8],
     sequence: u32,
     credential: Bytes,
     is_credential_requested: bool,
+    /// That of an initiation has the sender's lowest version.
     message: Option<Message>,
 }
 
@@ -66,6 +71,8 @@ impl SessionTable {
         let entry = self.peers.get_mut(&peer)?;
         (self.socket).count_datagram(message.as_ref().and_then(|message| message.service));
         let payload = encode(&HandshakePayload {
+            versions: self.versions,
+            extensions: Bytes::new(),
             epoch: entry.local_epoch.to_le_bytes(),
             sequence: entry.allocate_sequence(),
             credential,
@@ -202,6 +209,10 @@ impl SessionTable {
         if !self.directory.authorize_peer(&peer, &payload.credential) {
             return None;
         }
+        let Some(version) = self.versions.negotiate(payload.versions) else {
+            tracing::debug!(?peer, versions = ?payload.versions, "no common protocol version");
+            return None;
+        };
         let epoch = u64::from_le_bytes(payload.epoch);
         if !(self.peers.get(&peer)).is_some_and(|entry| entry.replay_filter.has_window(epoch)) {
             self.initiation_log.refuse_earlier_initiations(peer, epoch);
@@ -214,6 +225,7 @@ impl SessionTable {
             return None;
         }
         (entry.address, entry.receive_time) = (Some(source), Some(Instant::now()));
+        entry.protocol_version = Some(version);
         let message = payload
             .message
             .filter(|message| entry.replay_filter.insert(epoch, message.sequence));

@@ -19,9 +19,6 @@ use crate::transport::noise::SessionId;
 use crate::transport::packet::{PacketSocket, take_array};
 use crate::transport::packet_kind::PacketKind;
 
-/// The low half of the epoch of a box that accepts probes and fragments. Boxes before 0.5.0 reject
-/// a new handshake field, and draw the whole epoch at random.
-const EPOCH_TAG: u32 = u32::from_le_bytes(*b"mtu1");
 /// The session ID and the sequence number.
 const HEADER_BYTES: usize = 8;
 /// Of a [`PacketKind::Data`] packet, without its kind. A probe is padded to it.
@@ -46,14 +43,6 @@ const FRAGMENTATION_PERIOD: Duration = Duration::from_secs(60);
 const MAX_PENDING_BODY_COUNT: usize = 16;
 /// For all peers together. The two fragments of a datagram are sent back to back.
 const MAX_STORED_FRAGMENT_COUNT: usize = 64;
-
-pub(super) fn create_epoch(random_bits: u64) -> u64 {
-    random_bits << 32 | u64::from(EPOCH_TAG)
-}
-
-pub(super) fn accepts_fragments(epoch: u64) -> bool {
-    epoch as u32 == EPOCH_TAG
-}
 
 fn send_probe(socket: &Arc<PacketSocket>, address: SocketAddr, body: &[u8]) {
     let padding = vec![0; MAX_BODY_BYTES - body.len()];

@@ -21,6 +21,7 @@ use crate::transport::packet::PacketSocket;
 use crate::transport::packet_kind::PacketKind;
 use crate::transport::replay::ReplayFilter;
 use crate::transport::service::{PeerDirectory, Service};
+use crate::transport::version::VersionRange;
 
 /// How long a message stays queued for a handshake, or stored for a resend.
 pub(super) const MESSAGE_LIFETIME: Duration = Duration::from_secs(5);
@@ -49,6 +50,8 @@ pub(super) struct Peer {
     pub(super) address: Option<SocketAddr>,
     /// When that packet arrived.
     pub(super) receive_time: Option<Instant>,
+    /// Of the last handshake.
+    pub(super) protocol_version: Option<u8>,
     pub(super) local_epoch: u64,
     pub(super) next_sequence: u32,
     pub(super) replay_filter: ReplayFilter,
@@ -91,6 +94,7 @@ pub struct Received {
 
 pub struct SessionTable {
     pub(super) identity: NoiseIdentity,
+    pub(super) versions: VersionRange,
     pub(super) socket: Arc<PacketSocket>,
     pub(super) directory: Arc<dyn PeerDirectory>,
     pub(super) probe_sender: mpsc::UnboundedSender<(NodeId, Instant)>,

@@ -14,7 +14,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::path_mtu::{MAX_SAFE_BODY_BYTES, accepts_fragments, create_epoch};
+use super::path_mtu::MAX_SAFE_BODY_BYTES;
 use super::state::{
     FragmentQueue, MESSAGE_LIFETIME, Message, Peer, Received, SentMessage, SessionTable,
 };
@@ -24,6 +24,7 @@ use crate::transport::noise::{NoiseIdentity, SessionId};
 use crate::transport::packet::{PacketSocket, take_array};
 use crate::transport::packet_kind::PacketKind;
 use crate::transport::service::{PeerDirectory, Service};
+use crate::transport::version::VersionRange;
 
 /// A message waits for a handshake in progress that is younger than this.
 const HANDSHAKE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -53,6 +54,7 @@ impl SessionTable {
     ) -> Self {
         Self {
             identity: NoiseIdentity::new(key_pair),
+            versions: VersionRange::SUPPORTED,
             socket,
             directory,
             probe_sender,
@@ -106,9 +108,8 @@ impl SessionTable {
             .is_some_and(|entry| !entry.sessions.is_empty())
     }
 
-    pub fn is_legacy_peer(&self, peer: &NodeId) -> Option<bool> {
-        let session = self.peers.get(peer)?.sessions.last()?;
-        Some(!accepts_fragments(session.remote_epoch))
+    pub fn get_protocol_version(&self, peer: &NodeId) -> Option<u8> {
+        self.peers.get(peer)?.protocol_version
     }
 
     pub fn remove_peer(&mut self, peer: &NodeId) {
@@ -147,7 +148,7 @@ impl SessionTable {
             self.remove_idle_peers();
         }
         let mut create_peer = || Peer {
-            local_epoch: create_epoch(self.rng.random()),
+            local_epoch: self.rng.random(),
             ..Peer::default()
         };
         self.peers
@@ -189,7 +190,7 @@ impl SessionTable {
             &buffer[..length],
         ];
         let (session_id, body) = (session.id, parts.concat());
-        if body.len() > MAX_SAFE_BODY_BYTES && accepts_fragments(session.remote_epoch) {
+        if body.len() > MAX_SAFE_BODY_BYTES {
             self.send_large_body(peer, address, body);
         } else {
             self.socket.send_packet(address, PacketKind::Data, &[&body]);
