@@ -38,7 +38,7 @@ impl TestBox {
                 certificate: credentials.certificate.clone(),
                 address: SocketAddr::from(([127, 0, 0, 1], index.into())),
                 fingerprint: Fingerprint::default(),
-protocol_version: 2,
+                protocol_version: 2,
             });
             let key = RecordKey {
                 topic: Topic::Membership,

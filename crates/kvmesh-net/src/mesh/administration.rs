@@ -216,9 +216,7 @@ impl Mesh {
                 .broadcast
                 .create_withheld_confirmation(record);
             let request = match request {
-                Some(request) => {
-                    request.into()
-                }
+                Some(request) => request.into(),
                 _ => Request::Confirm(record.as_ref().into()),
             };
             while !self.call_peer::<bool>(peer, &request, policy).await? {

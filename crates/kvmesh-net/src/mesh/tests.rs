@@ -65,7 +65,7 @@ fn receive_full_quota(mesh: &Mesh, index: usize) {
         certificate,
         address: get_node_address(2),
         fingerprint: Fingerprint::default(),
-protocol_version: 2,
+        protocol_version: 2,
     };
     receive_record(Topic::Membership, 0, encode(&membership));
     for topic in [MemberTopic::TemplateAdvertisement, MemberTopic::Evidence] {

@@ -172,7 +172,7 @@ fn packets_without_a_key_cost_little_and_let_a_new_box_join() {
                 let id = index.to_le_bytes();
                 let data = [&[0x12], &id[..], &[0; 20]].concat();
                 let initiation = [&[0x13], &id[..], &listed_id, &[9; 64]].concat();
-                let identify_request = [&[0x16], &[0; 40][..]].concat();
+                let identify_request = [&[0x16], &[0; 41][..]].concat();
                 for packet in [data, initiation, identify_request] {
                     socket.send(get_node_address(0), packet.into());
                 }

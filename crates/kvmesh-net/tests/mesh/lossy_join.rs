@@ -67,9 +67,9 @@ fn most_joining_boxes_get_a_revocation_in_time_over_a_path_that_delivers_one_pac
 
 #[test]
 fn box_joins_over_a_lossy_path_through_a_box_that_sends_no_copies() {
-    // Boxes before 0.4.0 drop loss probes and repeated packets.
+    // Loss probes and repeated packets.
     let is_new_packet =
-        |payload: &[u8]| payload[0] == 0x18 || (payload[0] == 0x16 && payload.len() > 41);
+        |payload: &[u8]| payload[0] == 0x18 || (payload[0] == 0x16 && payload.len() > 42);
     let delays = measure_joins(0.4, is_new_packet);
     let p90_delay = delays[delays.len() * 9 / 10];
     assert!(p90_delay < PROMISED_DELAY, "p90_delay is {p90_delay:?}");

@@ -494,7 +494,7 @@ fn concurrent_namings_at_the_limit_of_the_building_evict_no_name() {
                 certificate: credentials.certificate.clone(),
                 address: get_node_address(index),
                 fingerprint: Fingerprint::default(),
-protocol_version: 2,
+                protocol_version: 2,
             });
             let key = RecordKey {
                 topic: Topic::Membership,

@@ -65,7 +65,7 @@ fn slow_path_gets_no_copies_however_lossy() {
 fn only_the_first_probes_of_an_address_get_copies() {
     run_simulation(async {
         let (_network, client, server) = start_pair(LinkConfig::flat(2));
-        let probe = Bytes::from([&[0x16], &[0; 229][..]].concat());
+        let probe = Bytes::from([&[0x16], &[0; 230][..]].concat());
         for _ in 0..50 {
             (client.platform.socket).send(get_node_address(1), probe.clone());
         }
@@ -97,7 +97,7 @@ fn repeated_request_is_handled_once_and_its_reply_is_repeated() {
 fn repeated_packet_without_a_key_causes_no_copies() {
     run_simulation(async {
         let (_network, client, server) = start_pair(LinkConfig::flat(2));
-        let inner_packets: [&[u8]; 5] = [&[], &[0x13; 200], &[0x14; 200], &[0x18; 9], &[0x16; 41]];
+        let inner_packets: [&[u8]; 5] = [&[], &[0x13; 200], &[0x14; 200], &[0x18; 9], &[0x16; 42]];
         for inner_packet in inner_packets {
             let packet = [&[0x18, 16], inner_packet].concat();
             (client.platform.socket).send(get_node_address(1), packet.into());

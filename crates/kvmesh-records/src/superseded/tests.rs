@@ -61,7 +61,7 @@ fn sign_membership(operator: &Operator, index: u8) -> Arc<Record> {
         certificate: credentials.certificate,
         address: ([192, 0, 2, index], 1).into(),
         fingerprint: Fingerprint::default(),
-protocol_version: 2,
+        protocol_version: 2,
     };
     let key = RecordKey {
         topic: Topic::Membership,

@@ -197,8 +197,8 @@ impl Mesh {
         let mut compressed = batch.compressed.clone();
         if compressed.dictionary_id.is_some() {
             if self
-                    .send_chunks(peer, epoch, batch, &compressed, needs_response)
-                    .await?
+                .send_chunks(peer, epoch, batch, &compressed, needs_response)
+                .await?
             {
                 return Some(());
             }

@@ -152,8 +152,7 @@ impl Mesh {
         for candidate in candidates {
             let request = BroadcastRequest::Submit(submission.clone());
             let call = self.call_member(candidate, request, RetryPolicy::EXPEDITED);
-            if call.await.is_some()
-            {
+            if call.await.is_some() {
                 self.lock_state().broadcast.batcher = Some(candidate);
                 return;
             }

@@ -1,62 +1,61 @@
-//! A handshake's epoch shows whether the peer runs a release before 0.5.0.
+//! A handshake selects the highest protocol version that both ends speak.
 
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_core::identity::KeyPair;
+use bytes::Bytes;
+use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address, run_simulation};
 
-use crate::mesh::{Credentials, Mesh, MeshConfig, MeshError, Operator};
+use crate::transport::version::VersionRange;
+use crate::transport::{PeerDirectory, Transport};
 
-const BOX_COUNT: usize = 4;
+/// Lists every peer at one address.
+struct Directory(SocketAddr);
 
-/// Returns the first box. The last `legacy_count` boxes show it the epoch of 0.4.0.
-async fn start_mesh(network: &SimNetwork, operator: &Operator, legacy_count: usize) -> Mesh {
-    let invitation = operator.create_invitation([9; 32]);
-    let mut meshes: Vec<Mesh> = Vec::new();
-    for index in 0..BOX_COUNT {
-        let config = MeshConfig {
-            credentials: Credentials::enrol(
-                &invitation,
-                KeyPair::from_seed([index as u8; 32]),
-                "flat",
-            ),
-            join_addresses: vec![get_node_address(0)],
-            fingerprint: Default::default(),
-        };
-        let mesh = Mesh::start(&network.start_node(index), config)
-            .await
-            .unwrap();
-        if index >= BOX_COUNT - legacy_count {
-            let mut sessions = mesh.transport().datagrams.sessions.lock();
-            sessions
-                .get_or_insert_peer(meshes[0].local_id())
-                .local_epoch = 1;
-        }
-        meshes.push(mesh);
+impl PeerDirectory for Directory {
+    fn get_credential(&self) -> Bytes {
+        Bytes::new()
     }
-    tokio::time::sleep(Duration::from_secs(60)).await;
-    meshes.swap_remove(0)
+
+    fn authorize_peer(&self, _: &NodeId, _: &[u8]) -> bool {
+        true
+    }
+
+    fn get_address(&self, _: &NodeId) -> Option<SocketAddr> {
+        Some(self.0)
+    }
 }
 
 #[test]
-fn edit_needs_three_boxes_that_retain_earlier_texts() {
-    for legacy_count in [1, 2] {
+fn handshake_selects_the_highest_common_version_or_fails() {
+    for (ranges, expected_version) in [
+        ([(2, 2), (2, 5)], Some(2)),
+        ([(2, 4), (3, 5)], Some(4)),
+        ([(2, 2), (3, 5)], None),
+        ([(3, 5), (2, 2)], None),
+    ] {
         run_simulation(async move {
-            let network = SimNetwork::new(LinkConfig::flat(BOX_COUNT));
-            let operator = Operator::new(KeyPair::from_seed([8; 32]));
-            let mesh = start_mesh(&network, &operator, legacy_count).await;
-            (operator.publish_template(&mesh, "house", "first").await).unwrap();
-            for result in [
-                mesh.check_revision_quorum().await,
-                operator.publish_template(&mesh, "house", "second").await,
-            ] {
-                match legacy_count {
-                    1 => result.unwrap(),
-                    _ => assert!(
-                        matches!(result, Err(MeshError::NoQuorum { .. })),
-                        "{result:?}"
-                    ),
-                }
+            let network = SimNetwork::new(LinkConfig::flat(2));
+            let key_pairs = [1, 2].map(|seed| KeyPair::from_seed([seed; 32]));
+            let transports = [0, 1].map(|index| {
+                let directory = Arc::new(Directory(get_node_address(1 - index)));
+                let transport =
+                    Transport::start(&network.start_node(index), &key_pairs[index], directory);
+                let (min_version, max_version) = ranges[index];
+                transport.datagrams.sessions.lock().versions = VersionRange {
+                    min_version,
+                    max_version,
+                };
+                transport
+            });
+            let ids = key_pairs.map(|key_pair| key_pair.public_key());
+            let ping = transports[0].time_ping(ids[1], Duration::from_secs(5));
+            assert_eq!(ping.await.is_some(), expected_version.is_some());
+            for index in [0, 1] {
+                let version = transports[index].get_protocol_version(&ids[1 - index]);
+                assert_eq!(version, expected_version);
             }
         });
     }
