@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::codec::encode;
 
 use crate::content::MembershipBody;
 use crate::credentials::{Certificate, Credentials};

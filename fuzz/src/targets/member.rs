@@ -13,7 +13,7 @@ use crate::simulated_mesh::{
     SimulatedBox, create_key_pair, create_text, run_on_network, sleep_seconds, start_mesh,
 };
 
-const SERVICES: [Service; 9] = [
+const SERVICES: [Service; 10] = [
     Service::Records,
     Service::Join,
     Service::Neighbors,
