@@ -8,6 +8,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
+use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::key::Scope;
 use kvmesh_platform::os::overwrite_file;
 use kvmesh_store::format::FileName;
@@ -105,6 +106,8 @@ pub struct Endpoint {
     pub model_file: Option<ModelFile>,
     /// A second copy of the choice in `defaults/`.
     pub default_state_format: Option<StateFormat>,
+    /// Of the model. The next start lists it until its own model has loaded.
+    pub fingerprint: Option<Fingerprint>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]

@@ -4,16 +4,17 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
 use clap::Args;
+use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_engine::Model;
 use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig, MeshView};
-use kvmesh_net::neighbors::NeighborConfig;
+use kvmesh_net::neighbors::{NeighborConfig, Neighbors};
 use kvmesh_node::{Node, NodeConfig, Policy};
 use kvmesh_platform::os::{
     DEFAULT_MAX_FILE_BYTES, OsConfig, create_platform_with_file_limit, open_disk,
@@ -106,7 +107,7 @@ pub async fn run_server(
     output: Output,
     customization: Customization,
 ) -> anyhow::Result<()> {
-    // Loading blocks this thread and leaves nothing to flush, so the handler itself calls `_exit(0)`.
+    // Loading cannot be interrupted and leaves nothing to flush, so the handler itself calls `_exit(0)`.
     let is_loading = Arc::new(AtomicBool::new(true));
     let has_signal = Arc::new(AtomicBool::new(false));
     for signal_number in [SIGTERM, SIGINT] {
@@ -148,14 +149,28 @@ pub async fn run_server(
         .model
         .state_format
         .get_or_insert(default_state_format);
-    tracing::info!("loading and checking the model");
-    verify_model_files(&config, &disk).await?;
-    let model = load_model(&config)?;
+    // Other boxes may be waiting for this one's vote, so the mesh does not wait for the model.
+    // A first start does, because a changed fingerprint is a record that every box must receive.
+    let previous_endpoint = Endpoint::load(&config.data_directory).ok();
+    let (services, model) = match previous_endpoint.and_then(|endpoint| endpoint.fingerprint) {
+        Some(fingerprint) => {
+            let services = Services::start(&config, fingerprint, credentials).await?;
+            services.restore_nearby_peers(&config).await;
+            (services, load_checked_model(config.clone()).await?)
+        }
+        None => {
+            let model = load_checked_model(config.clone()).await?;
+            (
+                Services::start(&config, model.info.fingerprint, credentials).await?,
+                model,
+            )
+        }
+    };
     let listener = bind_http_listener(&config).await?;
     let mut terminate_signal = signal(SignalKind::terminate())?;
     let mut interrupt_signal = signal(SignalKind::interrupt())?;
     is_loading.store(false, Ordering::SeqCst);
-    let (node, platform) = start_node(&config, model, credentials, customization).await?;
+    let (node, platform) = services.start_node(&config, model, customization).await;
     let lacks_mesh = expects_mesh && node.mesh().is_none();
     if lacks_mesh && !(platform.disk.list_unreadable_directories()).contains("records") {
         platform.disk.mark_unreadable("identity/");
@@ -164,7 +179,12 @@ pub async fn run_server(
         mesh.set_isolation_timeout(Duration::from_secs(timeout_s));
     }
 
-    let endpoint = create_endpoint(&config, listener.local_addr()?, default_state_format);
+    let endpoint = create_endpoint(
+        &config,
+        listener.local_addr()?,
+        default_state_format,
+        node.model_info().fingerprint,
+    );
     let router = api::create_router(
         node.clone(),
         platform,
@@ -277,82 +297,140 @@ async fn wait_for_mesh_files(disk: &dyn Disk, shutdown: &api::Shutdown) {
     }
 }
 
-async fn start_node(
-    config: &Config,
-    model: Model,
-    credentials: Option<Credentials>,
-    customization: Customization,
-) -> anyhow::Result<(Node, Platform)> {
-    let listen_address = match credentials {
-        Some(_) => config.mesh.listen_address,
-        None => (Ipv4Addr::LOCALHOST, 0).into(),
+/// Uses another thread, so that a running mesh keeps responding.
+async fn load_checked_model(config: Config) -> anyhow::Result<Model> {
+    tracing::info!("loading and checking the model");
+    let load = move || {
+        let disk = open_disk(&config.data_directory);
+        tokio::runtime::Handle::current().block_on(verify_model_files(&config, &disk))?;
+        load_model(&config)
     };
-    let max_state_bytes = (BLOCK_TOKENS * model.info.uncoded_state_bytes_per_token) as u64;
-    let max_file_bytes = DEFAULT_MAX_FILE_BYTES.max(max_state_bytes + BLOCK_FILE_MARGIN_BYTES);
-    let os_config = OsConfig {
-        data_directory: config.data_directory.clone(),
-        listen_address,
-        relay_port: config.lab.relay_port,
-        trace_file: config.lab.trace_file.clone(),
-    };
-    let mut platform = create_platform_with_file_limit(os_config, max_file_bytes)
-        .with_context(|| format!("cannot start with mesh.listen_address {listen_address}"))?;
-    let profile = config.lab.engine_profile.unwrap_or_default();
-    if let Some(bytes_per_s) = profile.flash_read_bytes_per_s {
-        platform.throttle_reads(bytes_per_s, |_| 0);
+    tokio::task::spawn_blocking(load).await?
+}
+
+fn select_policy(config: &Config) -> Policy {
+    match config.mesh.sharing {
+        true => config.lab.policy.unwrap_or(Policy::DEFAULT),
+        false => Policy::LOCAL_PRECOMPUTE,
+    }
+}
+
+/// The part of a box that needs no model.
+struct Services {
+    platform: Platform,
+    max_file_bytes: Arc<AtomicU64>,
+    key_pair: KeyPair,
+    mesh: Option<Mesh>,
+}
+
+impl Services {
+    async fn start(
+        config: &Config,
+        fingerprint: Fingerprint,
+        credentials: Option<Credentials>,
+    ) -> anyhow::Result<Self> {
+        let listen_address = match credentials {
+            Some(_) => config.mesh.listen_address,
+            None => (Ipv4Addr::LOCALHOST, 0).into(),
+        };
+        let max_file_bytes = Arc::new(AtomicU64::new(DEFAULT_MAX_FILE_BYTES));
+        let os_config = OsConfig {
+            data_directory: config.data_directory.clone(),
+            listen_address,
+            relay_port: config.lab.relay_port,
+            trace_file: config.lab.trace_file.clone(),
+        };
+        let mut platform = create_platform_with_file_limit(os_config, max_file_bytes.clone())
+            .with_context(|| format!("cannot start with mesh.listen_address {listen_address}"))?;
+        let profile = config.lab.engine_profile.unwrap_or_default();
+        if let Some(bytes_per_s) = profile.flash_read_bytes_per_s {
+            platform.throttle_reads(bytes_per_s, |_| 0);
+        }
+
+        let (key_pair, mesh) = match credentials {
+            Some(credentials) => {
+                let key_pair = credentials.key_pair.clone();
+                let mesh_config = MeshConfig {
+                    credentials,
+                    join_addresses: config.mesh.join_addresses.clone(),
+                    // Verifiers and rendezvous boxes are chosen among the members with equal fingerprints.
+                    fingerprint: match config.mesh.sharing {
+                        true => fingerprint,
+                        false => derive_non_sharing_fingerprint(&key_pair.public_key()),
+                    },
+                };
+                let mesh =
+                    retry_at_start(async || Mesh::start(&platform, mesh_config.clone()).await);
+                match mesh.await.inspect_err(warn_of_local_mode) {
+                    Ok(mesh) => (key_pair, Some(mesh)),
+                    // Without a mesh, a node trusts the blocks of 0.4.0 that its key has signed.
+                    Err(_) => (KeyPair::from_seed(rand::random()), None),
+                }
+            }
+            None => {
+                tracing::info!(
+                    "this box is not enrolled, so it uses only its own cache; see `kvmesh join --help`"
+                );
+                (load_local_key(&*platform.disk).await, None)
+            }
+        };
+        Ok(Self {
+            platform,
+            max_file_bytes,
+            key_pair,
+            mesh,
+        })
     }
 
-    let (key_pair, mesh) = match credentials {
-        Some(credentials) => {
-            let key_pair = credentials.key_pair.clone();
-            let mesh_config = MeshConfig {
-                credentials,
-                join_addresses: config.mesh.join_addresses.clone(),
-                // Verifiers and rendezvous boxes are chosen among the members with equal fingerprints.
-                fingerprint: match config.mesh.sharing {
-                    true => model.info.fingerprint,
-                    false => derive_non_sharing_fingerprint(&key_pair.public_key()),
-                },
-            };
-            let mesh = retry_at_start(async || Mesh::start(&platform, mesh_config.clone()).await);
-            match mesh.await.inspect_err(warn_of_local_mode) {
-                Ok(mesh) => (key_pair, Some(mesh)),
-                // Without a mesh, a node trusts the blocks of 0.4.0 that its key has signed.
-                Err(_) => (KeyPair::from_seed(rand::random()), None),
-            }
+    async fn restore_nearby_peers(&self, config: &Config) {
+        if let Some(mesh) = self
+            .mesh
+            .as_ref()
+            .filter(|_| select_policy(config).uses_peers)
+        {
+            Neighbors::restore_nearby_peers(&self.platform, mesh).await;
         }
-        None => {
-            tracing::info!(
-                "this box is not enrolled, so it uses only its own cache; see `kvmesh join --help`"
-            );
-            (load_local_key(&*platform.disk).await, None)
+    }
+
+    async fn start_node(
+        self,
+        config: &Config,
+        model: Model,
+        customization: Customization,
+    ) -> (Node, Platform) {
+        let Self {
+            platform,
+            max_file_bytes,
+            key_pair,
+            mesh,
+        } = self;
+        let max_state_bytes = (BLOCK_TOKENS * model.info.uncoded_state_bytes_per_token) as u64;
+        max_file_bytes.fetch_max(max_state_bytes + BLOCK_FILE_MARGIN_BYTES, Ordering::Relaxed);
+        if let Some(mesh) = mesh.as_ref().filter(|_| config.mesh.sharing) {
+            mesh.set_fingerprint(model.info.fingerprint);
         }
-    };
-    let mut node_config = NodeConfig {
-        key_pair,
-        policy: if config.mesh.sharing {
-            config.lab.policy.unwrap_or(Policy::DEFAULT)
-        } else {
-            Policy::LOCAL_PRECOMPUTE
-        },
-        cache_budget_bytes: config.cache.budget_bytes,
-        queue_capacity: config.http.queue_capacity,
-        neighbors: NeighborConfig {
-            neighbor_count: config.mesh.neighbor_count,
-            fixed_neighbors: None,
-        },
-        locator: None,
-    };
-    node_config.policy.reuses_pasted_templates |=
-        config.cache.reuse_pasted_templates || mesh.is_none();
-    if let Some(configure_node) = customization.configure_node {
-        configure_node(&mut node_config, &platform, mesh.as_ref());
+        let mut node_config = NodeConfig {
+            key_pair,
+            policy: select_policy(config),
+            cache_budget_bytes: config.cache.budget_bytes,
+            queue_capacity: config.http.queue_capacity,
+            neighbors: NeighborConfig {
+                neighbor_count: config.mesh.neighbor_count,
+                fixed_neighbors: None,
+            },
+            locator: None,
+        };
+        node_config.policy.reuses_pasted_templates |=
+            config.cache.reuse_pasted_templates || mesh.is_none();
+        if let Some(configure_node) = customization.configure_node {
+            configure_node(&mut node_config, &platform, mesh.as_ref());
+        }
+        let node = Node::start(&platform, node_config, model, mesh).await;
+        if let Some(on_start) = customization.on_start {
+            on_start(&node, &platform);
+        }
+        (node, platform)
     }
-    let node = Node::start(&platform, node_config, model, mesh).await;
-    if let Some(on_start) = customization.on_start {
-        on_start(&node, &platform);
-    }
-    Ok((node, platform))
 }
 
 /// Losing this key only costs the private cache, so a disk error is not fatal.
@@ -393,6 +471,7 @@ fn create_endpoint(
     config: &Config,
     mut address: SocketAddr,
     default_state_format: StateFormat,
+    fingerprint: Fingerprint,
 ) -> Endpoint {
     match address.ip() {
         IpAddr::V4(ip) if ip.is_unspecified() => address.set_ip(Ipv4Addr::LOCALHOST.into()),
@@ -405,6 +484,7 @@ fn create_endpoint(
         pid: std::process::id(),
         model_file: (config.model.path.as_deref()).and_then(ModelFile::inspect_path),
         default_state_format: Some(default_state_format),
+        fingerprint: Some(fingerprint),
         owner_token: hex::encode(rand::random::<[u8; 32]>()),
     }
 }

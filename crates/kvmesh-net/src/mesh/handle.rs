@@ -35,7 +35,7 @@ pub(super) struct Inner {
     pub log: Log,
     pub local_id: NodeId,
     pub operator_key: PublicKey,
-    pub fingerprint: Fingerprint,
+    pub fingerprint: Mutex<Fingerprint>,
     pub join_addresses: Vec<SocketAddr>,
     /// Those at which this box has found itself.
     pub own_join_addresses: Mutex<BTreeSet<SocketAddr>>,
@@ -71,6 +71,13 @@ impl Mesh {
 
     pub fn local_id(&self) -> NodeId {
         self.inner.local_id
+    }
+
+    /// Replaces that of [`MeshConfig`](super::MeshConfig), for a mesh that started before its model.
+    pub fn set_fingerprint(&self, fingerprint: Fingerprint) {
+        if std::mem::replace(&mut *self.inner.fingerprint.lock(), fingerprint) != fingerprint {
+            self.publish_membership(None);
+        }
     }
 
     pub fn operator_key(&self) -> PublicKey {

@@ -60,7 +60,7 @@ impl Mesh {
         let body = MembershipBody {
             certificate,
             address,
-            fingerprint: self.inner.fingerprint,
+            fingerprint: *self.inner.fingerprint.lock(),
             protocol_version: PROTOCOL_VERSION,
         };
         if let Err(error) = state.publish(

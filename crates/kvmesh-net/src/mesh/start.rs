@@ -44,7 +44,7 @@ impl Mesh {
             transport,
             local_id,
             operator_key: credentials.operator,
-            fingerprint: config.fingerprint,
+            fingerprint: config.fingerprint.into(),
             join_addresses: config.join_addresses,
             own_join_addresses: Mutex::default(),
             state,

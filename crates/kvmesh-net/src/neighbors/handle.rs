@@ -26,6 +26,19 @@ use crate::transport::Service;
 pub struct Neighbors(Arc<NeighborService>);
 
 impl Neighbors {
+    /// Tells `mesh` its saved neighbors, if it runs for a while before [`Self::start`]. Without them,
+    /// it would select distant links, and pace no first contact.
+    pub async fn restore_nearby_peers(platform: &Platform, mesh: &Mesh) {
+        let table = Files::load(&*platform.disk).await.state.table;
+        let ranked_peers = table.rank_peers(&mesh.local_id()).into_iter();
+        let neighbors = ranked_peers.filter(|(id, peer)| {
+            table.neighbors.contains(id)
+                && peer.measurement != Measurement::PLACEHOLDER
+                && !mesh.is_revoked(id)
+        });
+        mesh.set_nearby_peers(neighbors.map(|(id, _)| id).collect());
+    }
+
     pub async fn start(platform: &Platform, mesh: &Mesh, config: NeighborConfig) -> Self {
         let member_changes = mesh.subscribe();
         let files = Files::load(&*platform.disk).await;

@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -21,7 +22,7 @@ pub const DEFAULT_MAX_FILE_BYTES: u64 = 80 << 20;
 pub struct OsDisk {
     root: PathBuf,
     /// The read of a larger file fails with `FileTooLarge`.
-    pub(super) max_file_bytes: u64,
+    pub(super) max_file_bytes: Arc<AtomicU64>,
     /// A directory that exists may not be durable: its creator may have died before the fsync.
     synced_directories: Arc<Mutex<BTreeSet<PathBuf>>>,
 }
@@ -31,7 +32,7 @@ impl OsDisk {
     pub fn new(root: impl Into<PathBuf>) -> Self {
         Self {
             root: root.into(),
-            max_file_bytes: DEFAULT_MAX_FILE_BYTES,
+            max_file_bytes: Arc::new(DEFAULT_MAX_FILE_BYTES.into()),
             synced_directories: Arc::default(),
         }
     }
@@ -53,7 +54,7 @@ impl OsDisk {
 #[async_trait]
 impl Disk for OsDisk {
     async fn read(&self, path: &str) -> io::Result<Bytes> {
-        let max_file_bytes = self.max_file_bytes;
+        let max_file_bytes = self.max_file_bytes.load(Ordering::Relaxed);
         self.run_blocking(path, move |path| read_file(path, max_file_bytes))
             .await
     }

@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::panic::AssertUnwindSafe;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -36,13 +37,13 @@ pub struct OsConfig {
 
 /// Binds the socket and opens the trace file. Must be called within a tokio runtime.
 pub fn create_platform(config: OsConfig) -> io::Result<Platform> {
-    create_platform_with_file_limit(config, DEFAULT_MAX_FILE_BYTES)
+    create_platform_with_file_limit(config, Arc::new(DEFAULT_MAX_FILE_BYTES.into()))
 }
 
-/// Like [`create_platform`]. `max_file_bytes` must exceed the largest block file.
+/// Like [`create_platform`]. `max_file_bytes` must exceed the largest block file before one is read.
 pub fn create_platform_with_file_limit(
     config: OsConfig,
-    max_file_bytes: u64,
+    max_file_bytes: Arc<AtomicU64>,
 ) -> io::Result<Platform> {
     let runtime = Handle::try_current().map_err(io::Error::other)?;
     let socket = OsSocket::bind(config.listen_address, config.relay_port).map_err(|error| {
