@@ -1,41 +1,163 @@
 //! Runs the reads that a box's [`CurrencyTracker`](kvmesh_log::currency::CurrencyTracker) asks for.
 
-use futures::FutureExt;
+use std::future::pending;
+use std::net::SocketAddr;
+use std::time::Duration;
+
 use futures::future::OptionFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use kvmesh_core::identity::NodeId;
 use kvmesh_log::currency::Read;
-use tokio::time::sleep_until;
+use kvmesh_log::quorum::MIN_COPY_COUNT;
+use tokio::time::{sleep, sleep_until};
 
-use crate::mesh::Mesh;
+use super::{Log, QUORUM_TIMEOUT, ReadOutcome};
 
-pub(crate) async fn run_reads(mesh: Mesh) {
-    let monitor = mesh.currency();
-    let mut running_read = None;
-    let mut task = OptionFuture::default();
-    loop {
-        let update = monitor.wait_for_update();
-        let member_count = mesh.get_members().len();
-        let (read, deadline) = monitor.access_tracker(|tracker, now| {
-            tracker.set_member_count(member_count);
-            (tracker.poll_read(now), tracker.poll_timeout())
-        });
-        if read != running_read {
-            running_read = read;
-            task = read.map(|read| run_read(&mesh, read).boxed().fuse()).into();
-        }
-        let timer = OptionFuture::from(deadline.map(|time| sleep_until(time.into())));
-        tokio::select! {
-            biased;
-            () = update => {}
-            Some(()) = timer => {}
-            Some(()) = &mut task => {}
-        }
-    }
+/// After this time without a quorum or a join address, other boxes may stand in for them.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+const FALLBACK_PEER_COUNT: usize = 3;
+/// The nearest neighbors are within radio range, so 802.11s discovers no path to them.
+const FALLBACK_CANDIDATE_COUNT: usize = 8;
+/// A peer that became current more recently may have started together with this box.
+const MIN_CURRENT_DURATION: Duration = Duration::from_secs(60);
+const FALLBACK_RETRY_DELAY: Duration = Duration::from_secs(4);
+const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(6);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+pub(crate) struct CurrencyDriver {
+    pub log: Log,
+    pub join_addresses: Vec<SocketAddr>,
 }
 
-async fn run_read(mesh: &Mesh, read: Read) {
-    while mesh.catch_up().await.is_err() {
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+impl CurrencyDriver {
+    pub async fn run(self) {
+        let monitor = &self.log.inner.currency;
+        let mut running_read = None;
+        let mut task = OptionFuture::default();
+        loop {
+            let update = monitor.wait_for_update();
+            let member_count = self.log.directory().list_members().len();
+            let (read, deadline) = monitor.access_tracker(|tracker, now| {
+                tracker.set_member_count(member_count);
+                (tracker.poll_read(now), tracker.poll_timeout())
+            });
+            if read != running_read {
+                running_read = read;
+                task = read.map(|read| self.run_read(read).boxed().fuse()).into();
+            }
+            let timer = OptionFuture::from(deadline.map(|time| sleep_until(time.into())));
+            tokio::select! {
+                biased;
+                () = update => {}
+                Some(()) = timer => {}
+                Some(()) = &mut task => {}
+            }
+        }
     }
-    mesh.currency()
-        .update_tracker(|tracker, now| tracker.finish_read(read, now));
+
+    async fn run_read(&self, read: Read) {
+        let monitor = &self.log.inner.currency;
+        let run_fallback = async {
+            sleep(SILENCE_TIMEOUT).await;
+            self.merge_with_current_peers().await;
+            monitor.update_tracker(|tracker, now| tracker.record_fallback(read, now));
+            pending().await
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = self.read_with_join_addresses(read.is_urgent) => outcome,
+            outcome = run_fallback, if read.is_urgent => outcome,
+        };
+        let mut peers = outcome.peers.into_keys();
+        let peer = peers.find(|id| *id != self.log.local_id());
+        self.log.directory().record_quorum_read(peer);
+        monitor.update_tracker(|tracker, now| tracker.finish_read(read, now));
+    }
+
+    /// An old or blank card can know no set, or one that it satisfies alone. It then needs the log of
+    /// the box at a join address, or else those of other boxes that know no better set.
+    async fn read_with_join_addresses(&self, is_urgent: bool) -> ReadOutcome {
+        if !self.knows_usable_set() {
+            let wait_for_usable_set = async {
+                while !self.knows_usable_set() {
+                    sleep(POLL_INTERVAL).await;
+                }
+            };
+            let merge_with_other_boxes = async {
+                loop {
+                    sleep(SILENCE_TIMEOUT).await;
+                    let member_count = self.log.directory().list_members().len();
+                    let box_count = self.read_quorum(is_urgent).await.peers.len();
+                    if box_count >= member_count.clamp(2, MIN_COPY_COUNT) {
+                        return;
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                () = wait_for_usable_set => {}
+                () = self.merge_with_join_addresses() => {}
+                () = merge_with_other_boxes => {}
+            }
+        }
+        self.read_quorum(is_urgent).await
+    }
+
+    fn knows_usable_set(&self) -> bool {
+        self.log.get_active_sets().is_usable()
+            && self.log.directory().list_members().len() >= MIN_COPY_COUNT
+    }
+
+    async fn read_quorum(&self, is_urgent: bool) -> ReadOutcome {
+        loop {
+            if let Ok(outcome) = self.log.read_quorum(QUORUM_TIMEOUT, is_urgent).await {
+                return outcome;
+            }
+        }
+    }
+
+    /// Resolves after a merge with another box at a join address, or once all are this box's own.
+    async fn merge_with_join_addresses(&self) {
+        let merges = self
+            .join_addresses
+            .iter()
+            .map(|address| self.merge_through(*address));
+        FuturesUnordered::from_iter(merges)
+            .any(|peer| std::future::ready(peer != self.log.local_id()))
+            .await;
+    }
+
+    /// Returns the box at `address`, once this box has merged with it.
+    async fn merge_through(&self, address: SocketAddr) -> NodeId {
+        let transport = self.log.transport();
+        loop {
+            if let Some(peer) = transport.identify_peer(address, IDENTIFY_TIMEOUT).await {
+                // A dual-stack `peer` would report this box's IPv6 address, which others may not reach.
+                if address.is_ipv6() && self.join_addresses.iter().any(SocketAddr::is_ipv4) {
+                    transport.discard_suggested_address(&peer);
+                }
+                if self.log.merge_with(peer).await.is_some() {
+                    return peer;
+                }
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Resolves after merges with three peers that have been current for a minute.
+    async fn merge_with_current_peers(&self) {
+        let merge_until_current = async |peer| loop {
+            let state = self.log.merge_with(peer).await;
+            if state.is_some_and(|state| state.current_duration >= Some(MIN_CURRENT_DURATION)) {
+                return;
+            }
+            sleep(FALLBACK_RETRY_DELAY).await;
+        };
+        let candidates = self.log.list_likely_peers(FALLBACK_CANDIDATE_COUNT, &[]);
+        let merges = FuturesUnordered::from_iter(candidates.into_iter().map(merge_until_current));
+        if merges.take(FALLBACK_PEER_COUNT).count().await < FALLBACK_PEER_COUNT {
+            pending().await
+        }
+    }
 }

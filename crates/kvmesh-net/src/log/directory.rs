@@ -25,6 +25,9 @@ pub(crate) trait MemberDirectory: Send + Sync {
     /// The mesh replaces a failed link, and retries it with the log's summary until `peer` responds.
     fn record_link_failure(&self, peer: &NodeId);
 
+    /// Notes a successful read, in which `peer` has responded. Later entries arrive over the links.
+    fn record_quorum_read(&self, peer: Option<NodeId>);
+
     fn compute_revocation_digest(&self) -> u64;
 
     /// Whether the revocation gate is open to `peer`, which has `revocation_digest`, and it has all

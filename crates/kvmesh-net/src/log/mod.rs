@@ -4,7 +4,7 @@
 mod blobs;
 mod calls;
 mod currency;
-pub(crate) mod currency_driver;
+mod currency_driver;
 mod directory;
 mod driver;
 mod handle;
@@ -18,6 +18,7 @@ mod store;
 mod templates;
 
 pub use currency::CurrencyMonitor;
+pub(crate) use currency_driver::CurrencyDriver;
 pub(crate) use directory::MemberDirectory;
 pub use handle::{AppendError, Log};
 pub use kvmesh_log::currency::Currency;

@@ -136,6 +136,16 @@ impl MemberDirectory for Mutex<State> {
         self.lock().record_failure(peer);
     }
 
+    fn record_quorum_read(&self, peer: Option<NodeId>) {
+        let mut state = self.lock();
+        if let Some(peer) = peer.filter(|_| state.contact.is_isolated) {
+            state.record_response(peer);
+        }
+        if !state.has_synced {
+            state.select_links_now();
+        }
+    }
+
     fn compute_revocation_digest(&self) -> u64 {
         self.lock().records.compute_revocation_digest()
     }

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use super::handle::{Inner, Mesh};
 use super::state::{MeshChange, MeshConfig, State};
-use crate::log::{Log, StoredLog};
+use crate::log::{CurrencyDriver, Log, StoredLog};
 use crate::transport::{Service, Transport};
 
 impl Mesh {
@@ -78,7 +78,11 @@ impl Mesh {
         platform.spawn(mesh.clone().compare_with_neighbors());
         platform.spawn(mesh.clone().compare_with_successors());
         platform.spawn(mesh.clone().search_after_address_changes());
-        platform.spawn(crate::log::currency_driver::run_reads(mesh.clone()));
+        let currency_driver = CurrencyDriver {
+            log: mesh.log().clone(),
+            join_addresses: mesh.inner.join_addresses.clone(),
+        };
+        platform.spawn(currency_driver.run());
         platform.spawn(mesh.clone().retry_unread_segments());
         mesh.load_pending_names().await;
         Ok(mesh)

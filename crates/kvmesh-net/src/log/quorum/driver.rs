@@ -218,15 +218,23 @@ impl Log {
         selected
     }
 
-    /// Returns peers that need not be members, the most likely to respond first.
     fn select_other_boxes(&self, options: &QuorumOptions, elapsed: Duration) -> Vec<NodeId> {
-        let directory = self.directory();
         let doubling_count = (elapsed.as_millis() / WIDENING_INTERVAL.as_millis()).min(16);
         let count = (MIN_OTHER_BOX_COUNT << doubling_count).min(options.max_other_box_count);
+        self.list_likely_peers(count, options.excluded_ids)
+    }
+
+    /// Returns up to `count` peers that need not be members, the most likely to respond first.
+    pub(in crate::log) fn list_likely_peers(
+        &self,
+        count: usize,
+        excluded_ids: &[NodeId],
+    ) -> Vec<NodeId> {
+        let directory = self.directory();
         let links = directory.list_working_links();
         let members = directory.list_members();
         let mut seen_ids = BTreeSet::from([self.local_id()]);
-        seen_ids.extend(options.excluded_ids);
+        seen_ids.extend(excluded_ids);
         let nearby_peers = directory.list_nearby_peers();
         nearby_peers
             .into_iter()
