@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kvmesh_records::SignedChange;
 
-use crate::entry::Entry;
+use crate::entry::{Entry, Key};
 
 /// Its parts are confirmed together.
 #[derive(Clone, Debug, Default)]
@@ -14,6 +14,23 @@ pub struct Change {
     pub records: Vec<u8>,
     pub entries: Vec<Arc<Entry>>,
     pub blobs: Vec<Bytes>,
+}
+
+impl Change {
+    /// Whether it only revokes boxes or closes invitations.
+    pub fn is_revocation(&self) -> bool {
+        let mut keys = self.entries.iter().map(|entry| entry.body().key);
+        !self.records.is_empty() && keys.all(|key| matches!(key, Key::KeptNames(_)))
+    }
+}
+
+impl From<Arc<Entry>> for Change {
+    fn from(entry: Arc<Entry>) -> Self {
+        Self {
+            entries: vec![entry],
+            ..Self::default()
+        }
+    }
 }
 
 impl From<SignedChange> for Change {

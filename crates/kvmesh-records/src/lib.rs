@@ -40,7 +40,7 @@ pub use known_members::KnownMembers;
 pub use name_version::split_name_version;
 pub use named_slots::NamedTemplateEntry;
 pub use named_template::{NAME_SEPARATOR, NamedTemplate, is_name_byte};
-pub use operator::{ChangeTarget, Operator, TemplateEdit};
+pub use operator::{Operator, TemplateEdit};
 pub use own_records::OwnRecords;
 pub use pending_name::PendingName;
 pub use record::{

@@ -22,7 +22,7 @@ use crate::template_history::{
     RevisionId, SeenRevisions, TemplateHistory, derive_discard_slot, derive_rollback_slot,
 };
 use crate::topic::{RecordKey, Topic, Urgency};
-use crate::view::{MeshView, SignedChange, ViewScope};
+use crate::view::{MeshView, SignedChange};
 
 pub const MAX_TEMPLATE_NAME_BYTES: usize = 64;
 const MAX_TRUSTED_BOX_COUNT: usize = 4;
@@ -38,18 +38,6 @@ pub enum TemplateEdit {
     /// Lets boxes compute the text, while the current one stays in effect.
     Stage(Arc<str>),
     Remove,
-}
-
-/// A box through which the operator makes changes.
-pub trait ChangeTarget {
-    /// Returns the encoded view of `scope`, once the box has caught up with its peers.
-    fn fetch_view(
-        &self,
-        scope: &ViewScope,
-    ) -> impl Future<Output = Result<Bytes, MeshError>> + Send;
-
-    /// Resolves once the records in `encoded` are confirmed.
-    fn apply_change(&self, encoded: &[u8]) -> impl Future<Output = Result<(), MeshError>> + Send;
 }
 
 #[derive(Clone)]
@@ -87,28 +75,6 @@ impl Operator {
 
     pub fn create_invitation(&self, seed: [u8; 32]) -> Invitation {
         Invitation::sign(&self.key_pair, seed)
-    }
-
-    /// Publishes `text` through `mesh`, with immediate effect. Resolves when confirmed.
-    pub async fn publish_template(
-        &self,
-        mesh: &impl ChangeTarget,
-        name: &str,
-        text: &str,
-    ) -> Result<(), MeshError> {
-        let view = self
-            .get_view(mesh, &ViewScope::Template(name.into()))
-            .await?;
-        let change = self.sign_template_edit(&view, name, TemplateEdit::Publish(text.into()), 0)?;
-        mesh.apply_change(&change.encoded).await
-    }
-
-    pub async fn get_view(
-        &self,
-        mesh: &impl ChangeTarget,
-        scope: &ViewScope,
-    ) -> Result<MeshView, MeshError> {
-        MeshView::decode(self.public_key(), &mesh.fetch_view(scope).await?)
     }
 
     /// Signs the next version of the template `name`, which trusts the box that exported `view`.

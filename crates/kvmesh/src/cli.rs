@@ -7,6 +7,7 @@ use std::process::ExitCode;
 
 use anyhow::bail;
 use clap::{Args, Parser, Subcommand};
+use kvmesh_net::operator::ChangeError;
 
 use crate::client::ClientOptions;
 use crate::commands::{ask, config, dashboard, doctor, reset, status};
@@ -16,6 +17,8 @@ use crate::serve::{Customization, ServeOptions, run_server};
 use crate::terminal::Output;
 use crate::viewer::ViewerOptions;
 
+/// Of a change that is saved but not confirmed. Other errors have 1, and usage errors 2.
+const UNCONFIRMED_EXIT_STATUS: u8 = 3;
 const GETTING_STARTED: &str = "\
 One box:     kvmesh serve --model FILE.gguf, and then kvmesh ask
 A building:  kvmesh init and kvmesh invite on your computer, and then kvmesh join on each box
@@ -112,7 +115,10 @@ pub fn run_main_from(
         if output.is_json {
             let _ = output.print_result(serde_json::json!({"error": format!("{error:#}")}), "");
         }
-        ExitCode::FAILURE
+        match error.downcast_ref() {
+            Some(ChangeError::Unconfirmed(_)) => ExitCode::from(UNCONFIRMED_EXIT_STATUS),
+            _ => ExitCode::FAILURE,
+        }
     })
 }
 

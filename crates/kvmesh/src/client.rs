@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use clap::Args;
+use kvmesh_net::operator::ChangeError;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -16,6 +17,8 @@ use crate::data_directory::{DirectoryLock, Endpoint};
 use crate::status::local::{LocalStatus, STATUS_PATH};
 use crate::terminal::sanitize_text;
 
+/// Of an error whose message says why a saved change is not confirmed.
+pub const UNCONFIRMED_CODE: &str = "unconfirmed";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Until the response's header. A streamed answer may take longer.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -171,6 +174,9 @@ impl Client {
             );
         }
         match error.as_str().or(error["message"].as_str()) {
+            Some(message) if error["code"] == UNCONFIRMED_CODE => {
+                bail!(ChangeError::Unconfirmed(sanitize_text(message)))
+            }
             Some(message) => bail!("{}", sanitize_text(message)),
             None => bail!("{} answered with status {}", self.url, parts.status),
         }

@@ -26,8 +26,12 @@ pub fn read_text_file(path: &Path, max_bytes: u64) -> anyhow::Result<String> {
     Ok(text.into_owned())
 }
 
-/// Replaces the file atomically, with its owner and mode. A new file is private: it may hold a key.
 pub fn replace_text_file(path: &Path, text: &str) -> std::io::Result<()> {
+    replace_file(path, text.as_bytes())
+}
+
+/// Replaces the file atomically, with its owner and mode. A new file is private: it may hold a key.
+pub fn replace_file(path: &Path, content: &[u8]) -> std::io::Result<()> {
     let path = path.canonicalize().or_else(|_| std::path::absolute(path))?;
     let directory = path.parent().unwrap_or(&path);
     let mut file = tempfile::NamedTempFile::new_in(directory)?;
@@ -35,7 +39,7 @@ pub fn replace_text_file(path: &Path, text: &str) -> std::io::Result<()> {
         fchown(&file, Some(metadata.uid()), Some(metadata.gid()))?;
         file.as_file().set_permissions(metadata.permissions())?;
     }
-    file.write_all(text.as_bytes())?;
+    file.write_all(content)?;
     file.as_file().sync_all()?;
     file.persist(&path)?;
     std::fs::File::open(directory)?.sync_all()

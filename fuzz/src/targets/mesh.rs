@@ -122,7 +122,7 @@ async fn run_scenario(network: &SimNetwork, mutator: &SharedMutator) {
     }
 
     let mesh = &boxes[0].mesh;
-    let view = operator.get_view(mesh, &ViewScope::Members).await;
+    let view = operator.read_members(mesh).await;
     let closure =
         view.and_then(|view| operator.sign_invitation_closure(&view, create_invitation().id()));
     for change in [closure, operator.sign_revocation(boxes[3].mesh.local_id())]

@@ -124,7 +124,7 @@ impl ProcessCluster {
     /// Requires node 0 to be running.
     async fn close_invitation(&self) -> Result<()> {
         let closure = self.settings.sign_invitation_closure()?;
-        kvmesh::operator::apply_change(&self.nodes[0].get_url(), closure).await
+        kvmesh::operator::apply_change(&self.nodes[0].get_url(), &self.operator, closure).await
     }
 
     /// Moves a simulated node's files into the node's data directory.

@@ -1,5 +1,6 @@
 //! A box's part in an operator change: it shows the current records, and confirms new ones.
 
+mod commands;
 mod context_sizes;
 mod quorum;
 
@@ -10,10 +11,7 @@ use bytes::Bytes;
 use kvmesh_control::backoff::Backoff;
 use kvmesh_control::protocol::Request;
 use kvmesh_core::identity::NodeId;
-use kvmesh_records::{
-    ChangeTarget, InsertError, MeshError, REPLICA_COUNT, Record, RecordError, Topic, ViewScope,
-    encode_view,
-};
+use kvmesh_records::{MeshError, REPLICA_COUNT, Record, Topic, ViewScope, encode_view};
 use tokio::time::{Instant, sleep};
 
 use super::calls::RetryPolicy;
@@ -24,18 +22,6 @@ const PEER_SAVE_TIMEOUT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Mesh {
-    /// Resolves once this box has the records of a quorum, and so every change that was confirmed
-    /// in its partition.
-    pub async fn catch_up(&self) -> Result<(), MeshError> {
-        (self.sync_with_quorum(&[], self.select_quorum_policy(false))).await
-    }
-
-    /// Like [`Self::catch_up`] for an operator's command, with the quorum that remains once
-    /// `excluded_ids` are revoked.
-    pub async fn catch_up_without(&self, excluded_ids: &[NodeId]) -> Result<(), MeshError> {
-        (self.sync_with_quorum(excluded_ids, RetryPolicy::QUORUM)).await
-    }
-
     /// In a large mesh, hundreds of residents' boxes may need a quorum at once, so theirs are paced.
     pub(super) fn select_quorum_policy(&self, is_operator_command: bool) -> RetryPolicy {
         if is_operator_command || self.get_members().len() < MIN_CONGESTING_MEMBER_COUNT {
@@ -48,41 +34,6 @@ impl Mesh {
     fn select_confirmation_policy(&self, records: &[Arc<Record>]) -> RetryPolicy {
         let is_operator_record = |record: &Arc<Record>| record.header.key.topic.is_operator_topic();
         self.select_quorum_policy(records.iter().any(is_operator_record))
-    }
-
-    async fn sync_with_quorum(
-        &self,
-        excluded_ids: &[NodeId],
-        policy: RetryPolicy,
-    ) -> Result<(), MeshError> {
-        self.reach_quorum(excluded_ids, policy, |peer| async move {
-            let result = self.sync_with_peer(peer, policy).await;
-            let is_last_peer = self.list_quorum_members(excluded_ids).1 < REPLICA_COUNT;
-            if result.is_none() && !excluded_ids.is_empty() && is_last_peer {
-                // Without a third box, a restarted peer serves only its own membership record.
-                return self.request_join(peer, policy).await;
-            }
-            result
-        })
-        .await
-    }
-
-    /// Fails unless a quorum retains superseded revisions. Call before an edit: even an unconfirmed
-    /// one makes the boxes before 0.5.0 discard the revision that it replaces.
-    pub async fn check_revision_quorum(&self) -> Result<(), MeshError> {
-        if (self.get_members().iter()).all(|member| self.may_retain_revisions(&member.id)) {
-            return Ok(());
-        }
-        self.reach_quorum(&[], RetryPolicy::QUORUM, |peer| async move {
-            (self.send_ping(peer, RetryPolicy::QUORUM).await && self.may_retain_revisions(&peer))
-                .then_some(())
-        })
-        .await
-    }
-
-    /// Only a session shows the release of `peer`.
-    fn may_retain_revisions(&self, peer: &NodeId) -> bool {
-        self.transport().get_protocol_version(peer) != Some(1)
     }
 
     /// Resolves once this box serves some peers after its start, or has found no synced peer in time.
@@ -126,39 +77,6 @@ impl Mesh {
     /// Returns the version of the template `name`, even if it is removed, or 0 if there is none.
     pub fn get_template_version(&self, name: &str) -> u64 {
         self.lock_state().records.get_template_version(name)
-    }
-
-    /// Applies records that the operator signed. Resolves once they are on the flash of three
-    /// boxes, or of all in a smaller mesh. After an error, they may still take effect.
-    pub async fn submit_change(&self, encoded: &[u8]) -> Result<(), MeshError> {
-        let records: Vec<_> =
-            Record::verify_all(&self.operator_key(), encoded).collect::<Result<_, _>>()?;
-        if records.is_empty()
-            || !records
-                .iter()
-                .all(|record| record.header.key.topic.is_operator_topic())
-        {
-            return Err(RecordError("a change must consist of operator records".into()).into());
-        }
-        let may_withhold = self.may_withhold_records();
-        for record in &records {
-            let state = &mut *self.lock_state();
-            if may_withhold {
-                state.broadcast.withhold_new_record(record, &state.records);
-            }
-            match state.insert(record, &[]) {
-                Ok(()) | Err(InsertError::Outdated) => {}
-                Err(error) => return Err(error.into()),
-            }
-        }
-        let records = &records;
-        let is_edit = (records.iter())
-            .any(|record| record.header.key.topic == Topic::Template && record.header.version > 1);
-        self.confirm_records(records, |peer| async move {
-            self.wait_until_saved(peer, records).await?;
-            (!is_edit || self.may_retain_revisions(&peer)).then_some(())
-        })
-        .await
     }
 
     /// Saves the inserted `records`, and waits until `save_on_peer` has succeeded on a quorum.
@@ -235,13 +153,8 @@ impl Mesh {
     }
 }
 
-impl ChangeTarget for Mesh {
-    async fn fetch_view(&self, scope: &ViewScope) -> Result<Bytes, MeshError> {
-        self.catch_up_without(&[]).await?;
-        Ok(self.export_view(scope))
-    }
-
-    async fn apply_change(&self, encoded: &[u8]) -> Result<(), MeshError> {
-        self.submit_change(encoded).await
+impl From<crate::operator::ChangeError> for MeshError {
+    fn from(error: crate::operator::ChangeError) -> Self {
+        Self::Naming(error.to_string())
     }
 }

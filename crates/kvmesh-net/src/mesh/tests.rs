@@ -4,7 +4,7 @@ use kvmesh_core::codec::encode;
 use kvmesh_core::digest::{Digest, Fingerprint};
 use kvmesh_core::identity::KeyPair;
 use kvmesh_records::{
-    Credentials, Header, MemberTopic, MembershipBody, Operator, Record, RecordKey, Topic, Urgency,
+    Credentials, Header, MemberTopic, MembershipBody, Record, RecordKey, Topic, Urgency,
 };
 use kvmesh_sim::{
     CountingAllocator, LinkConfig, SimNetwork, get_heap_bytes, get_node_address, run_simulation,
@@ -15,8 +15,8 @@ use super::{Mesh, MeshConfig};
 #[global_allocator]
 static ALLOCATOR: CountingAllocator = CountingAllocator;
 
-fn create_operator() -> Operator {
-    Operator::new(KeyPair::from_seed([1; 32]))
+fn create_operator() -> super::Operator {
+    super::Operator::new(KeyPair::from_seed([1; 32]))
 }
 
 fn create_credentials(index: usize) -> Credentials {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_net::mesh::{
-    Credentials, Invitation, Mesh, MeshConfig, MeshError, MeshView, Operator, ViewScope,
+    ChangeError, Credentials, Invitation, Mesh, MeshConfig, MeshView, Operator, ViewScope,
 };
 use kvmesh_platform::Platform;
 use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address, run_simulation};
@@ -147,7 +147,7 @@ impl Cluster {
         start_time.elapsed()
     }
 
-    pub async fn publish_template(&self, index: usize, text: &str) -> Result<(), MeshError> {
+    pub async fn publish_template(&self, index: usize, text: &str) -> Result<(), ChangeError> {
         self.operator
             .publish_template(&self.meshes[index], "house", text)
             .await
@@ -168,11 +168,7 @@ impl Cluster {
     }
 
     pub async fn close_invitation(&self) {
-        let view = self
-            .operator
-            .get_view(&self.meshes[0], &ViewScope::Members)
-            .await
-            .unwrap();
+        let view = self.operator.read_members(&self.meshes[0]).await.unwrap();
         let change = self
             .operator
             .sign_invitation_closure(&view, self.invitation.id())

@@ -329,7 +329,7 @@ fn open_invitation_enrols_a_bounded_number_and_a_closure_expels_them() {
             .await;
 
         let (operator, mesh) = (&cluster.operator, &cluster.meshes[0]);
-        let view = operator.get_view(mesh, &ViewScope::Members).await.unwrap();
+        let view = operator.read_members(mesh).await.unwrap();
         let change = operator.sign_selective_closure(&view, invitation.id(), |_| false);
         mesh.submit_change(&change.unwrap().encoded).await.unwrap();
         cluster

@@ -1,6 +1,6 @@
 //! The box with the join address loses its member list.
 
-use kvmesh_net::mesh::{KnownMembers, MeshError, MeshView, ViewScope};
+use kvmesh_net::mesh::{ChangeError, KnownMembers, MeshError, MeshView, ViewScope};
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 
 use crate::cluster::{Cluster, sleep_seconds};
@@ -27,13 +27,7 @@ fn box_without_its_records_still_needs_a_quorum_and_rejoins() {
         isolate_first_box(&mut cluster, "records/").await;
         let result = cluster.publish_template(0, "alone").await;
         assert!(
-            matches!(
-                result,
-                Err(MeshError::NoQuorum {
-                    required_count: 3,
-                    ..
-                })
-            ),
+            matches!(result, Err(ChangeError::NoQuorum(_))),
             "{result:?}"
         );
         cluster.network.apply_fault(&LinkFault::Heal);

@@ -29,7 +29,7 @@ use bytes::Bytes;
 use cluster::{Cluster, create_key_pair, has_template_text, sleep_seconds};
 use kvmesh_core::identity::KeyPair;
 use kvmesh_net::mesh::{
-    Credentials, MemberTopic, Mesh, MeshError, Operator, TemplateEdit, TemplateHistory, Urgency,
+    ChangeError, Credentials, MemberTopic, Mesh, Operator, TemplateEdit, TemplateHistory, Urgency,
     ViewScope,
 };
 use kvmesh_platform::Disk;
@@ -93,13 +93,7 @@ fn change_is_not_confirmed_while_a_required_disk_fails() {
         });
         let result = cluster.publish_template(0, "first").await;
         assert!(
-            matches!(
-                result,
-                Err(MeshError::NoQuorum {
-                    reached_count: 2,
-                    required_count: 3
-                })
-            ),
+            matches!(result, Err(ChangeError::NoQuorum(_))),
             "{result:?}"
         );
         disk.set_faults(DiskFaults::default());
@@ -193,7 +187,7 @@ fn single_box_confirms_alone_unless_it_has_yet_to_join() {
             .publish_template(&mesh, "house", "second")
             .await;
         assert!(
-            matches!(result, Err(MeshError::NoQuorum { .. })),
+            matches!(result, Err(ChangeError::NoQuorum(_))),
             "{result:?}"
         );
     });
@@ -350,10 +344,7 @@ fn only_open_invitations_of_the_operator_admit_boxes() {
 
         let change = other_operator.sign_revocation(cluster.get_id(1)).unwrap();
         let result = cluster.meshes[0].submit_change(&change.encoded).await;
-        assert!(
-            matches!(result, Err(MeshError::InvalidRecord(_))),
-            "{result:?}"
-        );
+        assert!(matches!(result, Err(ChangeError::Refused(_))), "{result:?}");
     });
 }
 
@@ -418,7 +409,7 @@ fn history_is_bounded_and_a_stale_edit_is_refused() {
             .unwrap();
         assert!(matches!(
             mesh.submit_change(&change.encoded).await,
-            Err(MeshError::Superseded)
+            Err(ChangeError::Refused(_))
         ));
         assert!(has_template_text(mesh, "text 40"));
     });

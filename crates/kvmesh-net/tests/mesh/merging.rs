@@ -18,7 +18,7 @@ fn confirmed_expulsion_survives_an_earlier_unconfirmed_closure() {
         run_simulation(async move {
             let mut cluster = Cluster::start(LinkConfig::flat(9), 9).await;
             sleep_seconds(20).await;
-            let view = (cluster.operator).get_view(&cluster.meshes[8], &ViewScope::Members);
+            let view = (cluster.operator).read_members(&cluster.meshes[8]);
             let view = view.await.unwrap();
             let [first, second] = [omitted_index, expelled_index].map(|index| {
                 let (invitation, id) = (cluster.invitation.id(), cluster.get_id(index));

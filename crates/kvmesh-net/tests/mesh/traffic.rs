@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use kvmesh_net::mesh::{MemberTopic, Mesh, MeshError, Operator, TemplateEdit, Urgency, ViewScope};
+use kvmesh_net::mesh::{
+    ChangeError, MemberTopic, Mesh, Operator, TemplateEdit, Urgency, ViewScope,
+};
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 
 use crate::cluster::{Cluster, run_with_seeds, sleep_seconds};
@@ -58,7 +60,7 @@ fn change_that_is_superseded_during_its_confirmation_stops_polling() {
         cluster.network.apply_fault(&LinkFault::Heal);
         cluster.network.take_counters();
         let result = mesh.submit_change(&change.encoded).await;
-        assert!(matches!(result, Err(MeshError::Superseded)), "{result:?}");
+        assert!(matches!(result, Err(ChangeError::Refused(_))), "{result:?}");
         let packet_count = cluster.network.take_counters().count_packets();
         assert!(packet_count < 200, "packet_count is {packet_count}");
     });

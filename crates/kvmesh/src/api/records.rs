@@ -6,17 +6,18 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
+use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_net::mesh::{MAX_TEMPLATE_BYTES, Mesh, MeshError};
-use serde_json::{Value, json};
+use kvmesh_net::operator::ChangeTarget;
 
 use super::body::JsonBody;
 use super::json_limits::check_count;
 use super::{ApiError, Server};
 use crate::model::check_context;
 use crate::operator::messages::{
-    CHANGE_PATH, ChangeRequest, PREVIEW_PATH, Preview, PreviewRequest, UNCHANGED_PREFIX, VIEW_PATH,
-    ViewRequest, ViewResponse,
+    COMMAND_PATH, CommandMessage, PREVIEW_PATH, Preview, PreviewRequest, VIEW_PATH, ViewRequest,
+    ViewResponse,
 };
 
 /// Room for the chat format, a short question and a short answer.
@@ -27,7 +28,7 @@ const MAX_LISTED_LABEL_COUNT: usize = 10;
 pub fn create_router() -> Router<Arc<Server>> {
     Router::new()
         .route(VIEW_PATH, post(export_view))
-        .route(CHANGE_PATH, post(submit_change))
+        .route(COMMAND_PATH, post(answer_command))
         .route(PREVIEW_PATH, post(preview_edit))
 }
 
@@ -59,7 +60,9 @@ async fn export_view(
 ) -> Result<Json<ViewResponse>, ApiError> {
     let mesh = get_mesh(&server)?;
     if request.requires_catch_up {
-        (mesh.catch_up_without(&request.excluded_ids).await).map_err(convert_error)?;
+        mesh.catch_up()
+            .await
+            .map_err(|error| convert_error(error.into()))?;
     }
     Ok(Json(ViewResponse {
         operator: mesh.operator_key(),
@@ -68,37 +71,17 @@ async fn export_view(
     }))
 }
 
-async fn submit_change(
+async fn answer_command(
     State(server): State<Arc<Server>>,
-    JsonBody(request): JsonBody<ChangeRequest>,
-) -> Result<Json<Value>, ApiError> {
-    let records = hex::decode(request.records_hex)
-        .map_err(|error| ApiError::bad_request(format!("records_hex: {error}")))?;
-    let mesh = get_mesh(&server)?;
-    if request.base.is_some() {
-        // This box may have been paused since it exported the view.
-        mesh.catch_up_without(&[]).await.map_err(|error| {
-            ApiError::new(
-                StatusCode::SERVICE_UNAVAILABLE,
-                format!("{UNCHANGED_PREFIX}: {error}"),
-            )
-        })?;
-    }
-    if request.base.as_ref().is_some_and(|base| base.version > 0) {
-        mesh.check_revision_quorum().await.map_err(|error| {
-            let message = format!(
-                "{UNCHANGED_PREFIX}: {error}. Boxes before 0.5.0 do not count, because they discard earlier texts; upgrade them"
-            );
-            ApiError::new(StatusCode::SERVICE_UNAVAILABLE, message)
-        })?;
-    }
-    // No await separates this check from the insertion, so only one of two concurrent edits passes.
-    if let Some(base) = request.base {
-        base.check_current(mesh.get_template_version(&base.name))
-            .map_err(|error| ApiError::new(StatusCode::CONFLICT, error.to_string()))?;
-    }
-    mesh.submit_change(&records).await.map_err(convert_error)?;
-    Ok(Json(json!({"is_confirmed": true})))
+    JsonBody(message): JsonBody<CommandMessage>,
+) -> Result<Json<CommandMessage>, ApiError> {
+    let decode_request = || anyhow::Ok(decode(&hex::decode(message.message_hex)?)?);
+    let request =
+        decode_request().map_err(|error| ApiError::bad_request(format!("message_hex: {error}")))?;
+    let result = get_mesh(&server)?.send_request(request).await;
+    Ok(Json(CommandMessage {
+        message_hex: hex::encode(encode(&result)),
+    }))
 }
 
 async fn preview_edit(

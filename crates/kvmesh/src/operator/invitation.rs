@@ -7,13 +7,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{bail, ensure};
 use clap::Args;
 use kvmesh_core::identity::PublicKey;
-use kvmesh_net::mesh::{Invitation, Member, MeshView, ViewScope};
+use kvmesh_net::mesh::{Invitation, Member, MeshView};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::journal::{Journal, warn_if_unsaved};
 use super::membership::{find_member, matches_id_prefix, warn_of_duplicate_labels};
-use super::requests::fetch_view;
+use super::requests::fetch_snapshot;
 use super::secret_file::{INVITATION_HEADER, read_secret_file, write_secret_file};
 use super::session::{ChangeOptions, OperatorSession};
 use crate::config::{DEFAULT_HTTP_PORT, parse_join_address};
@@ -155,7 +155,7 @@ pub fn record_invitations(journal: &Journal, view: &MeshView) {
 }
 
 fn list_invitations(options: &ViewerOptions, output: Output) -> anyhow::Result<()> {
-    let view = fetch_view(&options.client_options.connect()?, ViewScope::Members)?;
+    let view = fetch_snapshot(&options.client_options.connect()?)?.members_view;
     let journal = options.key_options.open_journal()?;
     let paths = journal.load_invitations();
     let mut table = vec![["ID", "STATE", "BOXES", "FILE"].map(String::from)];
@@ -278,12 +278,18 @@ fn close_invitation(
     ))?;
     // Another closure may exclude boxes that the question listed as staying.
     ensure!(
-        view.is_invitation_closed(&id) || !session.fetch_members()?.is_invitation_closed(&id),
+        view.is_invitation_closed(&id)
+            || !session
+                .read_snapshot()?
+                .members_view
+                .is_invitation_closed(&id),
         "nothing was changed: another command has closed the invitation {id:?}; check `kvmesh members`"
     );
-    session.record_closure(id);
     session.submit_change(
-        &session.operator.sign_selective_closure(view, id, is_kept)?,
+        session
+            .operator
+            .sign_selective_closure(view, id, is_kept)?
+            .into(),
         None,
     )?;
     output.print_result(

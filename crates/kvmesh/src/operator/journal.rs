@@ -26,8 +26,7 @@ const UNCONFIRMED_EXTENSION: &str = "unconfirmed";
 const INVITATIONS_EXTENSION: &str = "invitations";
 const MEMBERS_EXTENSION: &str = "members";
 const REVOCATIONS_EXTENSION: &str = "revocations";
-const UNCHECKED_LABELS_EXTENSION: &str = "unchecked-labels";
-const CLOSURES_EXTENSION: &str = "closures";
+const REPLICA_EXTENSION: &str = "replica";
 const CREATED_EXTENSION: &str = "created";
 /// Has the public key to which the other files belong.
 const OWNER_EXTENSION: &str = "owner";
@@ -164,17 +163,6 @@ impl Journal {
         )
     }
 
-    /// Returns the invitations that this computer has closed without `--accept-members`.
-    pub fn load_own_closures(&self) -> anyhow::Result<BTreeSet<PublicKey>> {
-        Ok(self.load_file(CLOSURES_EXTENSION)?.unwrap_or_default())
-    }
-
-    pub fn save_own_closure(&self, invitation: PublicKey) -> anyhow::Result<()> {
-        self.update_file(CLOSURES_EXTENSION, |ids: &mut BTreeSet<PublicKey>| {
-            ids.insert(invitation);
-        })
-    }
-
     /// Returns `None` if another computer may have the key, and it has not been used with a mesh here.
     pub fn load_known_members(&self, view: &MeshView) -> anyhow::Result<Option<KnownMembers>> {
         let path = self.key_path.with_added_extension(SINGLE_COPY_EXTENSION);
@@ -184,7 +172,7 @@ impl Journal {
     }
 
     /// Whether this computer has created the key, and the invitation of every member of `view`.
-    pub fn has_installed_mesh(&self, view: &MeshView) -> anyhow::Result<bool> {
+    fn has_installed_mesh(&self, view: &MeshView) -> anyhow::Result<bool> {
         let Some(creation) = self.load_file::<KeyCreation>(CREATED_EXTENSION)? else {
             return Ok(false);
         };
@@ -224,19 +212,8 @@ impl Journal {
         })
     }
 
-    /// Returns the labels that `revoke` could not check since the last confirmed change.
-    pub fn load_unchecked_labels(&self) -> anyhow::Result<BTreeMap<String, PublicKey>> {
-        Ok((self.load_file(UNCHECKED_LABELS_EXTENSION)?).unwrap_or_default())
-    }
-
-    /// Removes `label` if `id` is `None`.
-    pub fn save_unchecked_label(&self, label: &str, id: Option<PublicKey>) -> anyhow::Result<()> {
-        self.save_entry(UNCHECKED_LABELS_EXTENSION, label, id)
-    }
-
-    pub fn clear_unchecked_labels(&self) -> anyhow::Result<()> {
-        (self.load_unchecked_labels()?.keys())
-            .try_for_each(|label| self.save_unchecked_label(label, None))
+    pub fn get_replica_directory(&self) -> anyhow::Result<PathBuf> {
+        self.resolve_path(REPLICA_EXTENSION)
     }
 
     /// A key that replaces another at the same path has its ID in the names of its files.

@@ -1,17 +1,15 @@
 //! `kvmesh members` and `kvmesh revoke`.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{anyhow, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use clap::Args;
 use kvmesh_core::identity::PublicKey;
-use kvmesh_net::mesh::{Member, MeshView, REPLICA_COUNT, ViewScope};
+use kvmesh_net::mesh::{Member, MeshView};
 use serde_json::json;
 
 use super::invitation::{count_boxes, record_invitations};
-use super::journal::warn_if_unsaved;
-use super::requests::fetch_view;
+use super::requests::fetch_snapshot;
 use super::session::{ChangeOptions, OperatorSession, record_members};
 use crate::label::{create_sort_key, find_duplicates};
 use crate::terminal::{Output, format_table};
@@ -46,7 +44,7 @@ pub fn warn_of_duplicate_labels(view: &MeshView) {
 }
 
 pub fn list_members(options: &ViewerOptions, output: Output) -> anyhow::Result<()> {
-    let view = fetch_view(&options.client_options.connect()?, ViewScope::Members)?;
+    let view = fetch_snapshot(&options.client_options.connect()?)?.members_view;
     if (options.key_options.load_operator())
         .is_ok_and(|operator| operator.public_key() == view.operator)
     {
@@ -117,7 +115,7 @@ pub fn find_member(view: &MeshView, target: &str) -> anyhow::Result<Arc<Member>>
 
 pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> {
     // Catching up could need the very box that is gone, and a revocation rolls nothing back.
-    let session = OperatorSession::open(&options.change_options, false)?;
+    let mut session = OperatorSession::open(&options.change_options, false)?;
     let (view, target) = (&session.members_view, &options.target);
     // An unconfirmed revocation can be repeated by ID.
     let revoked_id =
@@ -143,31 +141,21 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
         "a box cannot spread its own revocation; pass the --url of another box"
     );
     let label = member.as_ref().map(|member| &member.label);
-    let other_boxes = match label == Some(target) {
-        true => check_label(&session, target, id)?,
-        false => BTreeMap::new(),
-    };
-    let mut description = label.map_or(format!("the box {id:?}"), |label| {
+    read_before_revocation(&mut session, label.filter(|label| *label == target), id)?;
+    let view = &session.members_view;
+    let description = label.map_or(format!("the box {id:?}"), |label| {
         format!("the box {id:?} of {label:?}")
     });
-    let mut change = session.operator.sign_revocation(id)?;
-    for (label, id) in &other_boxes {
-        description += &format!(" and the box {id:?} of {label:?}");
-        let revocation = session.operator.sign_revocation(*id)?;
-        change.encoded = [change.encoded, revocation.encoded].concat().into();
-    }
+    let change = session.operator.sign_revocation(id)?.into();
     let question = format!("Revoke {description} permanently?");
     options
         .change_options
         .confirmation
         .require_answer(&question)?;
     record_invitations(&session.journal, view);
-    session.submit_change(&change, None).map_err(|error| {
-        let commands =
-            (other_boxes.values().chain([&id])).map(|id| format!("`kvmesh revoke {id}`"));
-        let commands = Vec::from_iter(commands).join(" and ");
-        anyhow!("{error:#}; to repeat it, run {commands}")
-    })?;
+    session
+        .submit_change(change, None)
+        .with_context(|| format!("repeat `kvmesh revoke {id}`"))?;
     if let Some(member) = member
         .as_ref()
         .filter(|member| !view.is_invitation_closed(&member.invitation))
@@ -177,54 +165,32 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
             member.invitation
         );
     }
-    let mut result = json!({"id": id, "label": label, "is_revoked": true});
-    if !other_boxes.is_empty() {
-        result["other_revoked_boxes"] = json!(other_boxes);
-    }
+    let result = json!({"id": id, "label": label, "is_revoked": true});
     output.print_result(result, &format!("Revoked {description}."))
 }
 
-/// Fails unless `label` is still that of the box `id`. Returns the boxes that are revoked with it.
-///
-/// Boxes that do not respond may have exchanged their labels. That is harmless once the operator has
-/// asked to revoke them all, so a label that cannot be checked waits for the others.
-fn check_label(
-    session: &OperatorSession,
-    label: &str,
+/// Reads the quorum without the box `id`. If `label` has selected that box, fails without a quorum,
+/// or if the label has moved. A revocation by ID depends on nothing that the box could lack.
+fn read_before_revocation(
+    session: &mut OperatorSession,
+    label: Option<&String>,
     id: PublicKey,
-) -> anyhow::Result<BTreeMap<String, PublicKey>> {
-    let mut other_boxes = session.journal.load_unchecked_labels()?;
-    other_boxes.retain(|label, other_id| {
-        *other_id != id
-            && find_member(&session.members_view, label).is_ok_and(|member| member.id == *other_id)
-    });
-    if !other_boxes.is_empty() {
-        // The operator may want to keep a box that has returned.
-        let unreachable_ids = session.list_unreachable_boxes();
-        other_boxes.retain(|_, other_id| unreachable_ids.contains(other_id));
+) -> anyhow::Result<()> {
+    match label {
+        Some(label) => session.read_quorum(&[id]).map_err(|error| {
+            anyhow!(
+                "{error}; if no box was relabeled, so that {label:?} is still the box {id:?}, you can instead run `kvmesh revoke {id}`"
+            )
+        })?,
+        None => session.try_read_quorum(&[id]),
     }
-    // While a quorum of three remains without them, they need not be revoked together.
-    if session.members_view.get_members().len() > other_boxes.len() + REPLICA_COUNT {
-        other_boxes.clear();
-    }
-    // Saved first, because the operator may interrupt the wait.
-    warn_if_unsaved(session.journal.save_unchecked_label(label, Some(id)));
-    let excluded_ids = other_boxes.values().copied().chain([id]).collect();
-    let current_view = session.fetch_members_without(excluded_ids).map_err(|error| {
-        anyhow!(
-            "nothing was changed: cannot check which box has the label {label:?}: {error:#}; \
-             if other boxes are gone for good too, revoke each of them, and the last command also revokes {label:?}; \
-             if no box was relabeled, you can instead run `kvmesh revoke {id}`"
-        )
-    })?;
-    warn_if_unsaved(session.journal.clear_unchecked_labels());
-    let labels = other_boxes.iter().map(|(label, id)| (&**label, *id));
-    for (label, id) in labels.chain([(label, id)]) {
-        let current_id = find_member(&current_view, label)?.id;
+    session.adopt_snapshot(fetch_snapshot(&session.client)?)?;
+    if let Some(label) = label {
+        let current_id = find_member(&session.members_view, label)?.id;
         ensure!(
             current_id == id,
             "nothing was changed: the label {label:?} has moved to the box {current_id:?}; check `kvmesh members`, and repeat this command"
         );
     }
-    Ok(other_boxes)
+    Ok(())
 }

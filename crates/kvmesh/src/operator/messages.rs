@@ -5,7 +5,7 @@ use kvmesh_net::mesh::ViewScope;
 use serde::{Deserialize, Serialize};
 
 pub const VIEW_PATH: &str = "/admin/mesh/view";
-pub const CHANGE_PATH: &str = "/admin/mesh/changes";
+pub const COMMAND_PATH: &str = "/admin/mesh/command";
 pub const PREVIEW_PATH: &str = "/admin/mesh/preview";
 /// Starts the message of a refused change that cannot take effect later.
 pub const UNCHANGED_PREFIX: &str = "nothing was changed";
@@ -15,9 +15,6 @@ pub struct ViewRequest {
     pub scope: ViewScope,
     /// Whether the box must first compare its records with those of a quorum.
     pub requires_catch_up: bool,
-    /// The members that are about to be revoked, and that the quorum does not need.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub excluded_ids: Vec<PublicKey>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -30,10 +27,9 @@ pub struct ViewResponse {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct ChangeRequest {
-    pub records_hex: String,
-    /// The box refuses the change if it has another version of this template.
-    pub base: Option<TemplateVersion>,
+pub struct CommandMessage {
+    /// An encoded [`kvmesh_net::operator::Request`], or its result.
+    pub message_hex: String,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -6,9 +6,11 @@ mod journal;
 mod key_file;
 mod membership;
 pub(crate) mod messages;
+mod progress;
 mod publication;
 mod quorum;
 mod relabel;
+mod replica;
 mod requests;
 mod secret_file;
 mod session;
@@ -44,6 +46,9 @@ pub(crate) enum Command {
     Members(ViewerOptions),
     /// Exclude a box from the mesh, permanently
     Revoke(membership::RevokeOptions),
+    /// Show, update or recover the set of boxes that confirms changes
+    #[command(subcommand)]
+    Quorum(quorum::Command),
     /// Publish and manage the texts whose state boxes share
     #[command(subcommand)]
     Template(template::Command),
@@ -57,6 +62,7 @@ pub(crate) async fn run_command(command: Command, output: Output) -> anyhow::Res
         Command::Relabel(options) => relabel::relabel_box(options, output).await,
         Command::Members(options) => membership::list_members(&options, output),
         Command::Revoke(options) => membership::revoke_box(options, output),
+        Command::Quorum(command) => quorum::run_command(command, output),
         Command::Template(command) => template::run_command(command, output),
     }
 }

@@ -1,9 +1,9 @@
-//! Makes changes without prompts or a journal, for programs such as the lab.
+//! Makes changes without prompts or a replica, for programs such as the lab.
 
-use kvmesh_net::mesh::{Operator, SignedChange, TemplateEdit};
+use futures::executor::block_on;
+use kvmesh_net::mesh::{Operator, SignedChange};
+use tokio::task::spawn_blocking;
 
-use super::requests::submit_change;
-use super::template_view::TemplateView;
 use crate::client::Client;
 
 /// Publishes `text` unchanged through the box at `url`. Resolves when the change is confirmed.
@@ -14,22 +14,24 @@ pub async fn publish_template(
     text: &str,
 ) -> anyhow::Result<()> {
     let (client, operator) = (Client::new(url, None), operator.clone());
-    let (name, edit) = (name.to_owned(), TemplateEdit::Publish(text.into()));
-    let publish = move || {
-        let view = TemplateView::fetch(&client, &name, true)?;
-        let change = operator.sign_template_edit(
-            &view.mesh_view,
-            &name,
-            edit,
-            view.history.latest_version,
-        )?;
-        submit_change(&client, &change, None)
-    };
-    tokio::task::spawn_blocking(publish).await?
+    let (name, text) = (name.to_owned(), text.to_owned());
+    Ok(
+        spawn_blocking(move || block_on(operator.publish_template(&client, &name, &text)))
+            .await??,
+    )
 }
 
-/// Submits `change` through the box at `url`. Resolves when it is confirmed.
-pub async fn apply_change(url: &str, change: SignedChange) -> anyhow::Result<()> {
-    let client = Client::new(url, None);
-    tokio::task::spawn_blocking(move || submit_change(&client, &change, None)).await?
+/// Submits `change` through the box at `url`. Resolves when it is confirmed, and the quorum set is
+/// up to date.
+pub async fn apply_change(
+    url: &str,
+    operator: &Operator,
+    change: SignedChange,
+) -> anyhow::Result<()> {
+    let (client, operator) = (Client::new(url, None), operator.clone());
+    let submit_change = move || block_on(operator.submit_change(&client, &change.into(), None));
+    let confirmation = spawn_blocking(submit_change).await??;
+    confirmation
+        .quorum_error
+        .map_or(Ok(()), |error| Err(error.into()))
 }

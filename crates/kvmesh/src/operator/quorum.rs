@@ -1,39 +1,115 @@
-//! Tells the operator which boxes a change is waiting for.
+//! `kvmesh quorum`: shows, updates and recovers the set of boxes that confirms changes.
 
-use crate::api::BUILDING_PATH;
-use crate::status::ProblemKind;
-use crate::status::building::BuildingStatus;
-use crate::terminal::{run_with_progress_details, sanitize_text};
-use crate::viewer::ViewerOptions;
+use clap::Subcommand;
+use futures::executor::block_on;
+use kvmesh_log::quorum::{compute_read_size, compute_write_size};
+use kvmesh_net::operator::probe_boxes;
+use serde_json::json;
 
-/// A larger mesh misses a quorum because of the network, which a poll of every box would load.
-const MAX_POLLED_BOX_COUNT: usize = 32;
+use super::journal::warn_if_unsaved;
+use super::progress::wait_for_quorum;
+use super::requests::fetch_snapshot;
+use super::session::{ChangeOptions, OperatorSession};
+use crate::client::{Client, ClientOptions};
+use crate::label::create_sort_key;
+use crate::terminal::{Output, format_table};
 
-/// Runs `operation`. While it blocks, prints `message` and the boxes that cannot count as a copy.
-pub fn wait_for_quorum<T>(
-    options: &ViewerOptions,
-    message: &str,
-    operation: impl FnOnce() -> T,
-) -> T {
-    let mut viewer = None;
-    let describe_boxes = move || {
-        if viewer.is_none() {
-            let client = options.client_options.connect().ok()?;
-            let status = client.fetch_status().ok()?;
-            (status.membership)
-                .filter(|membership| membership.member_count <= MAX_POLLED_BOX_COUNT)?;
-            viewer = Some(options.connect().ok()?.0);
-        }
-        let status: BuildingStatus = viewer.as_ref()?.get_json(BUILDING_PATH).ok()?;
-        let groups = (status.problem_groups.iter()).filter(|group| {
-            matches!(
-                group.code,
-                ProblemKind::Unreachable | ProblemKind::FailedSaves
-            )
-        });
-        let sentences =
-            groups.map(|group| format!(". {}: {}", group.title, group.labels.join(", ")));
-        Some(sanitize_text(&sentences.collect::<String>()))
+const UPDATE_MESSAGE: &str = "Waiting until the new quorum members have the log";
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// List the quorum's members, and whether they respond
+    Show(ClientOptions),
+    /// Fill the quorum and replace its dead members, as every change does
+    Update(ChangeOptions),
+    /// Replace a quorum that is lost for good, and restore this computer's replica of the templates
+    Recover(ChangeOptions),
+}
+
+pub fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
+    let session = match command {
+        Command::Show(options) => return print_quorum(&options.connect()?, output),
+        Command::Update(options) => update_quorum(&options)?,
+        Command::Recover(options) => recover_quorum(&options)?,
     };
-    run_with_progress_details(message, describe_boxes, operation)
+    warn_if_unsaved(session.update_replica());
+    session.record_success();
+    print_quorum(&session.client, output)
+}
+
+fn update_quorum(options: &ChangeOptions) -> anyhow::Result<OperatorSession> {
+    let session = OperatorSession::open(options, true)?;
+    session.restore_replica()?;
+    wait_for_quorum(&options.viewer_options, UPDATE_MESSAGE, || {
+        block_on(session.operator.update_quorum(&session.client))
+    })?;
+    Ok(session)
+}
+
+fn recover_quorum(options: &ChangeOptions) -> anyhow::Result<OperatorSession> {
+    let session = OperatorSession::open(options, false)?;
+    eprintln!(
+        "Recover only if the silent quorum members are gone for good. If they are merely cut off, \
+         the boxes on their side can miss your later changes without noticing it."
+    );
+    options
+        .confirmation
+        .require_answer("Replace the quorum with boxes that respond?")?;
+    session.restore_replica()?;
+    wait_for_quorum(&options.viewer_options, UPDATE_MESSAGE, || {
+        block_on(session.operator.recover_quorum(&session.client))
+    })?;
+    Ok(session)
+}
+
+fn print_quorum(client: &Client, output: Output) -> anyhow::Result<()> {
+    let snapshot = fetch_snapshot(client)?;
+    let boxes = snapshot.members_view.get_members();
+    let (mut texts, mut results) = (Vec::new(), Vec::new());
+    for set in snapshot.get_active_sets().sets {
+        let responsive_ids = block_on(probe_boxes(client, set.members.clone()))?;
+        let mut members = Vec::new();
+        for id in &set.members {
+            let member = boxes.iter().find(|member| member.id == *id);
+            members.push((
+                member.map(|member| &*member.label),
+                id,
+                responsive_ids.contains(id),
+            ));
+        }
+        members.sort_by_cached_key(|(label, ..)| label.map(create_sort_key));
+        let mut table = vec![["LABEL", "ID", "STATE"].map(String::from)];
+        let mut entries = Vec::new();
+        for (label, id, is_responsive) in members {
+            let state = match (label, is_responsive) {
+                (_, true) => "responds",
+                (Some(_), false) => "silent",
+                (None, false) => "revoked or not listed",
+            };
+            table.push([
+                label.unwrap_or_default().to_owned(),
+                format!("{id:?}"),
+                state.to_owned(),
+            ]);
+            entries.push(json!({"id": id, "label": label, "is_responsive": is_responsive}));
+        }
+        let set_size = set.members.len();
+        let (read_size, write_size) = (compute_read_size(set_size), compute_write_size(set_size));
+        texts.push(format!(
+            "{}\nResponding: {} of {set_size}. A read needs {read_size}, and a change {write_size}.",
+            format_table(&table),
+            responsive_ids.len()
+        ));
+        results.push(json!({"members": entries, "read_size": read_size, "write_size": write_size}));
+    }
+    match texts.len() {
+        0 => {
+            texts.push("No quorum is named. `kvmesh quorum update` or any change names one.".into())
+        }
+        1 => {}
+        _ => texts.push(
+            "All these sets count until `kvmesh quorum update` or any change replaces them.".into(),
+        ),
+    }
+    output.print_result(json!({"sets": results}), &texts.join("\n\n"))
 }

@@ -1,14 +1,49 @@
-//! The HTTP requests that fetch a box's records and submit signed changes to it.
+//! The HTTP requests by which commands read a box's records and change them.
 
 use anyhow::Context;
-use kvmesh_core::identity::PublicKey;
-use kvmesh_net::mesh::{MeshView, SignedChange, ViewScope};
+use bytes::Bytes;
+use futures::executor::block_on;
+use kvmesh_core::codec::{decode, encode};
+use kvmesh_log::BlobRef;
+use kvmesh_net::mesh::{MeshView, ViewScope};
+use kvmesh_net::operator::{self, ChangeError, ChangeTarget, Request, Response, Snapshot};
 
-use super::messages::{
-    CHANGE_PATH, ChangeRequest, TemplateVersion, UNCHANGED_PREFIX, VIEW_PATH, ViewRequest,
-    ViewResponse,
-};
+use super::messages::{COMMAND_PATH, CommandMessage, VIEW_PATH, ViewRequest, ViewResponse};
 use crate::client::Client;
+use crate::terminal::sanitize_text;
+
+/// It blocks, so its futures are ready at their first poll.
+impl ChangeTarget for Client {
+    async fn send_request(&self, request: Request) -> Result<Response, ChangeError> {
+        let exchange_messages = || -> anyhow::Result<Result<Response, ChangeError>> {
+            let message = CommandMessage {
+                message_hex: hex::encode(encode(&request)),
+            };
+            let response: CommandMessage = self.exchange_json(COMMAND_PATH, &message)?;
+            Ok(decode(&hex::decode(response.message_hex)?)?)
+        };
+        let result =
+            exchange_messages().map_err(|error| ChangeError::Failed(format!("{error:#}")))?;
+        result.map_err(|mut error| {
+            let (ChangeError::Refused(text)
+            | ChangeError::NoQuorum(text)
+            | ChangeError::Unconfirmed(text)
+            | ChangeError::Failed(text)) = &mut error;
+            *text = sanitize_text(text);
+            error
+        })
+    }
+}
+
+/// Returns the box's members and entries as they are, which works while its peers are down.
+pub fn fetch_snapshot(client: &Client) -> anyhow::Result<Snapshot> {
+    Ok(block_on(operator::fetch_snapshot(client))?)
+}
+
+/// Returns `None` if the box lacks `blob`.
+pub fn fetch_blob(client: &Client, blob: &BlobRef) -> anyhow::Result<Option<Bytes>> {
+    Ok(block_on(operator::fetch_blob(client, blob))?)
+}
 
 /// Returns the box's records as they are, which works while its peers are down.
 pub fn fetch_view(client: &Client, scope: ViewScope) -> anyhow::Result<MeshView> {
@@ -26,7 +61,6 @@ pub fn fetch_records(
         let request = ViewRequest {
             scope,
             requires_catch_up: std::mem::take(&mut requires_catch_up),
-            excluded_ids: Vec::new(),
         };
         let response: ViewResponse = client.exchange_json(VIEW_PATH, &request)?;
         views.push(hex::decode(&response.view_hex)?);
@@ -35,38 +69,4 @@ pub fn fetch_records(
     let response = last_response.context("no scope was requested")?;
     let view = MeshView::decode(response.operator, &MeshView::concatenate(views))?;
     Ok((view, response.retains_revisions))
-}
-
-/// Returns the member list after a catch-up that does not need the boxes `excluded_ids`.
-pub fn fetch_members_without(
-    client: &Client,
-    excluded_ids: Vec<PublicKey>,
-) -> anyhow::Result<MeshView> {
-    let request = ViewRequest {
-        scope: ViewScope::Members,
-        requires_catch_up: true,
-        excluded_ids,
-    };
-    let response: ViewResponse = client.exchange_json(VIEW_PATH, &request)?;
-    Ok(MeshView::decode(
-        response.operator,
-        &hex::decode(response.view_hex)?,
-    )?)
-}
-
-pub fn submit_change(
-    client: &Client,
-    change: &SignedChange,
-    base: Option<TemplateVersion>,
-) -> anyhow::Result<()> {
-    let request = ChangeRequest {
-        records_hex: hex::encode(&change.encoded),
-        base,
-    };
-    match client.post_json(CHANGE_PATH, &request).map(drop) {
-        Err(error) if !error.to_string().starts_with(UNCHANGED_PREFIX) => {
-            Err(error.context("the change is not confirmed, but may still take effect"))
-        }
-        result => result,
-    }
 }

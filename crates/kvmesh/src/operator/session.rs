@@ -1,31 +1,35 @@
 //! The checks and waits around the changes that one command makes through one box.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
+use bytes::Bytes;
 use clap::Args;
+use futures::executor::block_on;
 use kvmesh_core::identity::PublicKey;
-use kvmesh_net::mesh::{
-    KnownMembers, MeshError, MeshView, Operator, REPLICA_COUNT, SignedChange, ViewScope,
-};
+use kvmesh_log::templates::EditBase;
+use kvmesh_log::{BlobRef, Change, Key, Register};
+use kvmesh_net::log::QUORUM_TIMEOUT;
+use kvmesh_net::mesh::{KnownMembers, MeshError, MeshView, Operator, REPLICA_COUNT, SignedChange};
+use kvmesh_net::operator::{ChangeError, Snapshot, read_quorum, restore_change};
 
 use super::journal::{Journal, warn_if_unsaved};
-use super::messages::TemplateVersion;
-use super::quorum::wait_for_quorum;
-use super::requests::{fetch_members_without, fetch_records, fetch_view, submit_change};
+use super::progress::wait_for_quorum;
+use super::replica::Replica;
+use super::requests::{fetch_blob, fetch_snapshot};
 use super::template_view::TemplateView;
 use crate::client::Client;
 use crate::status::ProblemKind;
 use crate::terminal::Confirmation;
 use crate::viewer::ViewerOptions;
 
-/// Above the 2.4 s in which an edit reaches the last of 1,000 simulated boxes.
-const PROPAGATION_TIME: Duration = Duration::from_secs(3);
 /// A poll of 600 boxes takes 20 s.
 const POLL_TIMEOUT: Duration = Duration::from_secs(60);
-const CATCH_UP_MESSAGE: &str =
-    "Waiting up to 60 s until the box has compared its records with two others";
-const SAVE_MESSAGE: &str = "Waiting up to 60 s until three boxes have saved the change";
+/// Of a read without which the command continues.
+const OPTIONAL_READ_TIMEOUT: Duration = Duration::from_secs(5);
+const READ_MESSAGE: &str = "Waiting up to 60 s until the box has read the quorum";
+const SAVE_MESSAGE: &str =
+    "Waiting up to 60 s until the quorum and three boxes have saved the change";
 const LOST_MEMBERS_ADVICE: &str = "it finds the others once its mesh.join_addresses has the address of one; \
     only if it already lists the whole building, pass --accept-members";
 
@@ -37,6 +41,9 @@ pub struct ChangeOptions {
     /// Continue although the box may have lost part of the member list
     #[arg(long)]
     accept_members: bool,
+    /// Sign the change even if the box cannot read the quorum, and so may lack confirmed changes
+    #[arg(long)]
+    without_quorum: bool,
     #[command(flatten)]
     pub viewer_options: ViewerOptions,
 }
@@ -46,122 +53,163 @@ pub struct OperatorSession {
     pub client: Client,
     pub journal: Journal,
     pub members_view: MeshView,
+    /// The entries of the box and of this computer, when the session opened.
+    pub register: Register,
+    replica: Replica,
     known_members: KnownMembers,
     accepts_members: bool,
+    requires_quorum: bool,
     /// The records that the box lacks. They precede each change, so that no revoked box receives or confirms it.
     missing_revocations: Vec<u8>,
-    start_time: Instant,
     viewer_options: ViewerOptions,
 }
 
 impl OperatorSession {
     /// Fails if the box belongs to another operator, or would confirm changes with too few others.
-    pub fn open(options: &ChangeOptions, requires_catch_up: bool) -> anyhow::Result<Self> {
+    /// With `reads_quorum`, also fails unless it has every confirmed change.
+    pub fn open(options: &ChangeOptions, reads_quorum: bool) -> anyhow::Result<Self> {
         let viewer_options = options.viewer_options.clone();
         let operator = viewer_options.key_options.load_operator()?;
         let journal = viewer_options.key_options.open_journal()?;
         let client = viewer_options.client_options.connect()?;
-        let start_time = Instant::now();
-        let (mut view, _) = wait_for_quorum(&viewer_options, CATCH_UP_MESSAGE, || {
-            fetch_records(&client, [ViewScope::Members], requires_catch_up)
-        })?;
-        check_operator(view.operator, &operator)?;
-        let missing_revocations = view.merge_records(&journal.load_revocations()?);
+        let snapshot = fetch_snapshot(&client)?;
+        check_operator(snapshot.members_view.operator, &operator)?;
+        let mut session = Self {
+            replica: Replica {
+                directory: journal.get_replica_directory()?,
+                operator: operator.public_key(),
+            },
+            operator,
+            client,
+            journal,
+            members_view: snapshot.members_view,
+            register: snapshot.register,
+            known_members: KnownMembers::default(),
+            accepts_members: options.accept_members,
+            requires_quorum: !options.without_quorum,
+            missing_revocations: Vec::new(),
+            viewer_options,
+        };
+        let read_quorum = |session: &Self| match reads_quorum {
+            true => session.read_quorum(&[]),
+            false => Ok(()),
+        };
+        let mut read_result = read_quorum(&session);
+        let snapshot = fetch_snapshot(&session.client)?;
+        let known_sets = session.list_missing_changes(&snapshot, is_set_key)?;
+        session.adopt_snapshot(snapshot)?;
+        session.check_members()?;
+        // A box with an old or blank card would otherwise confirm on a quorum that was replaced.
+        if !known_sets.is_empty() {
+            session.restore_changes(&known_sets)?;
+            read_result = read_quorum(&session);
+            session.adopt_snapshot(fetch_snapshot(&session.client)?)?;
+        }
+        read_result?;
+        session.warn_of_old_releases();
+        Ok(session)
+    }
+
+    /// Replaces [`Self::members_view`] and [`Self::register`].
+    pub fn adopt_snapshot(&mut self, snapshot: Snapshot) -> anyhow::Result<()> {
+        self.register = self.merge_replica(snapshot.register)?;
+        self.members_view = snapshot.members_view;
+        let known_revocations = self.journal.load_revocations()?;
+        self.missing_revocations = self.members_view.merge_records(&known_revocations);
+        Ok(())
+    }
+
+    fn check_members(&mut self) -> anyhow::Result<()> {
+        let (view, journal) = (&self.members_view, &self.journal);
         ensure!(
             (view.get_members().iter()).any(|member| member.id == view.box_id),
             "the box at {} is revoked or expelled; pass the --url of a member",
-            client.url
+            self.client.url
         );
         let revocations: Vec<_> = (view.get_revoked_boxes().into_iter())
-            .map(|id| operator.sign_revocation(id))
+            .map(|id| self.operator.sign_revocation(id))
             .collect::<Result<_, _>>()?;
         if !revocations.is_empty() {
             warn_if_unsaved(journal.save_revocations(&revocations));
         }
-        let known_members = if options.accept_members {
-            KnownMembers::default()
-        } else {
-            let known_members = journal.load_known_members(&view)?;
-            ensure!(
-                known_members.is_some() || !is_possibly_blank(&view),
-                "the box lists only {} of the building's boxes, and this computer has seen no member list, so the box may have a new or old card; {LOST_MEMBERS_ADVICE}",
-                view.get_members().len()
-            );
-            known_members.unwrap_or_default()
-        };
-        known_members.check_quorum(&view).map_err(add_advice)?;
-        if !options.accept_members {
-            record_members(&journal, &view);
+        if self.accepts_members {
+            return Ok(());
         }
-        Ok(Self {
-            operator,
-            client,
-            journal,
-            members_view: view,
-            known_members,
-            accepts_members: options.accept_members,
-            missing_revocations,
-            start_time,
-            viewer_options,
-        })
-    }
-
-    /// Fails if new cards may have formed a mesh beside the building, whose templates would win.
-    pub fn check_established_building(&self) -> anyhow::Result<()> {
-        let view = &self.members_view;
-        let has_earlier_closure = || -> anyhow::Result<bool> {
-            let own_closures = self.journal.load_own_closures()?;
-            Ok(view.get_members().iter().any(|member| {
-                view.is_invitation_closed(&member.invitation)
-                    && !own_closures.contains(&member.invitation)
-            }))
-        };
+        let known_members = journal.load_known_members(view)?;
         ensure!(
-            self.accepts_members
-                || self.journal.has_installed_mesh(view)?
-                || !fetch_view(&self.client, ViewScope::Templates)?
-                    .get_template_names()
-                    .is_empty()
-                || has_earlier_closure()?,
-            "the box has no template, and another computer may have installed the building, so the box may list only new cards; {LOST_MEMBERS_ADVICE}"
+            known_members.is_some() || !is_possibly_blank(view),
+            "the box lists only {} of the building's boxes, and this computer has seen no member list, so the box may have a new or old card; {LOST_MEMBERS_ADVICE}",
+            view.get_members().len()
         );
+        self.known_members = known_members.unwrap_or_default();
+        self.known_members.check_quorum(view).map_err(add_advice)?;
+        record_members(journal, view);
         Ok(())
     }
 
-    /// Call before closing `invitation`. That closure does not show that the box is in the building.
-    pub fn record_closure(&self, invitation: PublicKey) {
-        if !self.accepts_members && !self.members_view.is_invitation_closed(&invitation) {
-            warn_if_unsaved(self.journal.save_own_closure(invitation));
-        }
-    }
+    fn warn_of_old_releases(&self) {}
 
     /// Fails if closing `invitation` would expel a box that this computer has seen.
     pub fn check_closure(&self, invitation: &PublicKey) -> anyhow::Result<()> {
-        (self
-            .known_members
-            .check_closure(&self.members_view, invitation))
-        .map_err(add_advice)
+        self.known_members
+            .check_closure(&self.members_view, invitation)
+            .map_err(add_advice)
+    }
+
+    /// Resolves once the box has every confirmed change, or after a warning with `--without-quorum`.
+    /// The read does not need the boxes `excluded_ids`, which are about to be revoked.
+    pub fn read_quorum(&self, excluded_ids: &[PublicKey]) -> Result<(), ChangeError> {
+        if !self.requires_quorum {
+            self.try_read_quorum(excluded_ids);
+            return Ok(());
+        }
+        wait_for_quorum(&self.viewer_options, READ_MESSAGE, || {
+            block_on(read_quorum(&self.client, QUORUM_TIMEOUT, excluded_ids))
+        })
+        .map_err(|error| match error {
+            ChangeError::NoQuorum(cause) => ChangeError::Refused(format!(
+                "{cause}. Until then, --without-quorum signs a change that may override a confirmed one"
+            )),
+            error => ChangeError::Refused(error.to_string()),
+        })
+    }
+
+    /// Like [`Self::read_quorum`] with `--without-quorum`.
+    pub fn try_read_quorum(&self, excluded_ids: &[PublicKey]) {
+        if let Err(error) = block_on(read_quorum(
+            &self.client,
+            OPTIONAL_READ_TIMEOUT,
+            excluded_ids,
+        )) {
+            let cause = error.to_string();
+            let cause = cause.split(';').next().unwrap_or_default();
+            eprintln!("warning: the box may lack confirmed changes: {cause}");
+        }
+    }
+
+    /// Returns what the box has after another read.
+    pub fn read_snapshot(&self) -> anyhow::Result<Snapshot> {
+        self.read_quorum(&[])?;
+        fetch_snapshot(&self.client)
+    }
+
+    /// Returns the entries of the box after another read, and those of this computer.
+    pub fn fetch_register(&self) -> anyhow::Result<Register> {
+        self.merge_replica(self.read_snapshot()?.register)
+    }
+
+    /// Returns `None` if neither this computer nor the box has `blob`.
+    pub fn read_blob(&self, blob: &BlobRef) -> anyhow::Result<Option<Bytes>> {
+        match self.replica.read_blob(blob)? {
+            None => fetch_blob(&self.client, blob),
+            bytes => Ok(bytes),
+        }
     }
 
     /// Returns the template `name` after a catch-up.
     pub fn fetch_template(&self, name: &str) -> anyhow::Result<TemplateView> {
-        wait_for_quorum(&self.viewer_options, CATCH_UP_MESSAGE, || {
-            TemplateView::fetch(&self.client, name, true)
-        })
-    }
-
-    /// Returns the member list after another catch-up.
-    pub fn fetch_members(&self) -> anyhow::Result<MeshView> {
-        wait_for_quorum(&self.viewer_options, CATCH_UP_MESSAGE, || {
-            Ok(fetch_records(&self.client, [ViewScope::Members], true)?.0)
-        })
-    }
-
-    /// Like [`Self::fetch_members`], with the quorum that remains once `excluded_ids` are revoked.
-    pub fn fetch_members_without(&self, excluded_ids: Vec<PublicKey>) -> anyhow::Result<MeshView> {
-        wait_for_quorum(&self.viewer_options, CATCH_UP_MESSAGE, || {
-            fetch_members_without(&self.client, excluded_ids)
-        })
+        self.read_quorum(&[])?;
+        TemplateView::fetch(&self.client, name, false)
     }
 
     /// Polls every box. If that fails, returns no ID, because the result affects only speed.
@@ -178,47 +226,53 @@ impl OperatorSession {
             .collect()
     }
 
-    /// Waits until a change that was confirmed before this session has had time to reach the box.
-    pub fn wait_for_propagation(&self) {
-        // In a smaller mesh, the boxes of a catch-up include one that saved the change.
-        if self.members_view.get_members().len() >= 2 * REPLICA_COUNT {
-            let delay = PROPAGATION_TIME.saturating_sub(self.start_time.elapsed());
-            std::thread::sleep(delay);
+    /// Confirms `change`, and updates the quorum set. The box refuses it if `base` is outdated.
+    /// A [`ChangeError::Refused`] means that `change` cannot take effect later.
+    pub fn submit_change(&self, change: Change, base: Option<EditBase>) -> anyhow::Result<()> {
+        if base.is_some() {
+            // The box may have been paused since the last read.
+            self.read_quorum(&[])?;
         }
-    }
-
-    /// The box refuses `change` if `base` is no longer current.
-    pub fn submit_change(
-        &self,
-        change: &SignedChange,
-        base: Option<TemplateVersion>,
-    ) -> anyhow::Result<()> {
-        let complete_change = SignedChange {
-            encoded: [&self.missing_revocations, &change.encoded[..]]
-                .concat()
-                .into(),
-            version: change.version,
+        let prepare_submission = || -> anyhow::Result<Register> {
+            self.restore_replica()?;
+            self.replica.load_register()
         };
-        wait_for_quorum(&self.viewer_options, SAVE_MESSAGE, || {
-            submit_change(&self.client, &complete_change, base)
-        })?;
-        warn_if_unsaved(self.journal.clear_unchecked_labels());
-        // A closure is saved only now, when a quorum has synchronized with its box.
-        let revocations = self.members_view.list_revocation_records();
-        let new_revocation =
-            Some(change).filter(|change| change.has_revocation(&self.operator.public_key()));
-        if !revocations.is_empty() || new_revocation.is_some() {
-            warn_if_unsaved(
-                self.journal
-                    .save_revocations(revocations.iter().chain(new_revocation)),
+        let earlier_entries =
+            prepare_submission().map_err(|error| ChangeError::Refused(format!("{error:#}")))?;
+        // The change can take effect even if this command is interrupted.
+        warn_if_unsaved(self.replica.save_change(&change));
+        let result = wait_for_quorum(&self.viewer_options, SAVE_MESSAGE, || {
+            block_on(self.operator.submit_change(&self.client, &change, base))
+        });
+        match &result {
+            Err(ChangeError::Refused(_)) => {
+                let mut entries = change.entries.clone();
+                entries.retain(|entry| !earlier_entries.contains(&entry.id()));
+                warn_if_unsaved(
+                    entries
+                        .iter()
+                        .try_for_each(|entry| self.replica.remove_entry(entry)),
+                );
+            }
+            Err(ChangeError::Failed(_)) => {}
+            _ => warn_if_unsaved(self.update_replica()),
+        }
+        if let Some(error) = result?.quorum_error {
+            eprintln!(
+                "warning: the change is confirmed, but the quorum's members were not updated: {error}"
             );
         }
-        if self.accepts_members {
-            warn_if_unsaved(self.journal.update_known_members(|members| {
-                *members = KnownMembers::default();
-                members.update(&self.members_view);
-            }));
+        // A closure is saved only now, when a quorum has synchronized with its box.
+        let mut revocations = self.members_view.list_revocation_records();
+        revocations.extend((!change.records.is_empty()).then(|| SignedChange {
+            encoded: change.records.into(),
+            version: 1,
+        }));
+        revocations.retain(|change| change.has_revocation(&self.operator.public_key()));
+        if !revocations.is_empty() {
+            warn_if_unsaved(self.journal.save_revocations(&revocations));
         }
+        self.record_success();
         let member_count = self.members_view.get_members().len();
         if member_count < REPLICA_COUNT {
             eprintln!(
@@ -227,6 +281,84 @@ impl OperatorSession {
         }
         Ok(())
     }
+
+    /// With `--accept-members`, this computer adopts the member list and the sets of the box.
+    pub fn record_success(&self) {
+        if !self.accepts_members {
+            return;
+        }
+        warn_if_unsaved(self.journal.update_known_members(|members| {
+            *members = KnownMembers::default();
+            members.update(&self.members_view);
+        }));
+        let remove_other_sets = || {
+            let register = fetch_snapshot(&self.client)?.register;
+            let replica = self.replica.load_register()?;
+            let sets = replica.iter().filter(|entry| is_set_key(&entry.body().key));
+            sets.filter(|entry| !register.contains(&entry.id()))
+                .try_for_each(|entry| self.replica.remove_entry(entry))
+        };
+        warn_if_unsaved(remove_other_sets());
+    }
+
+    /// Hands the box the revocations and then the entries that only this computer has.
+    pub fn restore_replica(&self) -> anyhow::Result<()> {
+        let mut changes = Vec::new();
+        if !self.missing_revocations.is_empty() {
+            changes.push(Change {
+                records: self.missing_revocations.clone(),
+                ..Change::default()
+            });
+        }
+        changes.extend(self.list_missing_changes(&fetch_snapshot(&self.client)?, |_| true)?);
+        self.restore_changes(&changes)
+    }
+
+    /// Copies the operator's entries and texts from the box.
+    pub fn update_replica(&self) -> anyhow::Result<()> {
+        let register = fetch_snapshot(&self.client)?.register;
+        self.replica
+            .merge_register(&register, |blob| fetch_blob(&self.client, blob))
+    }
+
+    fn merge_replica(&self, mut register: Register) -> anyhow::Result<Register> {
+        let replica = self.replica.load_register()?;
+        let entries = replica.iter().cloned();
+        register.extend(
+            entries.filter(|entry| !(self.accepts_members && is_set_key(&entry.body().key))),
+        );
+        Ok(register)
+    }
+
+    fn list_missing_changes(
+        &self,
+        snapshot: &Snapshot,
+        is_selected: fn(&Key) -> bool,
+    ) -> anyhow::Result<Vec<Change>> {
+        let merged = self.merge_replica(snapshot.register.clone())?;
+        let entries = merged.iter().filter(|entry| is_selected(&entry.body().key));
+        self.replica
+            .list_missing_changes(&entries.cloned().collect(), snapshot)
+    }
+
+    fn restore_changes(&self, changes: &[Change]) -> anyhow::Result<()> {
+        for change in changes {
+            match block_on(restore_change(&self.client, change)) {
+                // Only a dishonest box can have put an invalid entry into the replica.
+                Err(error @ ChangeError::Refused(_)) if change.records.is_empty() => {
+                    eprintln!(
+                        "warning: the box refused an entry of this computer's replica: {error}"
+                    );
+                }
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_set_key(key: &Key) -> bool {
+    matches!(key, Key::Quorum(_))
 }
 
 /// A box with a new or old disk looks like the first box of a new mesh.

@@ -84,7 +84,10 @@ pub fn remove_named_template(
         .change_options
         .confirmation
         .require_answer(&question)?;
-    session.submit_change(&session.operator.sign_named_template_removal(name)?, None)?;
+    session.submit_change(
+        session.operator.sign_named_template_removal(name)?.into(),
+        None,
+    )?;
     output.print_result(result, &format!("Removed {name}."))
 }
 
@@ -133,9 +136,7 @@ fn apply_action(
     let OperatorSession {
         client, journal, ..
     } = session;
-    session.check_established_building()?;
     let view = if action.copies_text() {
-        session.wait_for_propagation();
         session.fetch_template(name)?
     } else {
         TemplateView::fetch(client, name, false)?
@@ -348,7 +349,7 @@ fn submit_edit(
     if let Some(id) = change.find_revision_id(&session.operator.public_key()) {
         warn_if_unsaved(journal.save_signed_revision(name, id));
     }
-    (session.submit_change(change, Some(view.get_version()))).inspect_err(|error| {
+    (session.submit_change(convert_change(change), None)).inspect_err(|error| {
         // No box has this version, so later commands must not wait for it.
         if error.to_string().starts_with(UNCHANGED_PREFIX) {
             warn_if_unsaved(journal.save_signed_version(name, previous_version));
@@ -380,7 +381,7 @@ fn confirm_current_version(
     };
     let (name, version) = (view.name, view.history.version);
     if !options.dry_run {
-        session.submit_change(change, None)?;
+        session.submit_change(convert_change(change), None)?;
         warn_if_unsaved(session.journal.save_signed_version(&name, version));
         warn_if_unsaved(session.journal.save_unconfirmed_edit(&name, None));
     }
@@ -409,4 +410,11 @@ fn check_new_name(session: &OperatorSession, name: &str) -> anyhow::Result<()> {
         );
     }
     Ok(())
+}
+
+fn convert_change(change: &SignedChange) -> kvmesh_log::Change {
+    kvmesh_log::Change {
+        records: change.encoded.to_vec(),
+        ..Default::default()
+    }
 }

@@ -118,7 +118,12 @@ impl TestBox {
         let ids = (labels.iter()).map(|label| create_credentials(label).key_pair.public_key());
         let closure =
             create_operator().sign_closure_with_boxes(create_invitation().id(), ids.collect());
-        run_future(kvmesh::operator::apply_change(&self.url, closure.unwrap())).unwrap();
+        run_future(kvmesh::operator::apply_change(
+            &self.url,
+            &create_operator(),
+            closure.unwrap(),
+        ))
+        .unwrap();
     }
 
     pub fn start_process(&mut self) {

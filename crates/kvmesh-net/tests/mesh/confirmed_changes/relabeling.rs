@@ -1,7 +1,7 @@
 //! Relabelings of one box, against old disks and closures.
 
 use kvmesh_core::digest::Fingerprint;
-use kvmesh_net::mesh::{Credentials, Invitation, Mesh, MeshConfig, MeshView, ViewScope};
+use kvmesh_net::mesh::{Credentials, Invitation, Mesh, MeshConfig, MeshView};
 use kvmesh_sim::{LinkConfig, get_node_address, run_simulation};
 
 use crate::cluster::{Cluster, create_key_pair, sleep_seconds};
@@ -141,7 +141,7 @@ fn expelled_box_does_not_return_with_its_former_certificate() {
         relabel_box(&cluster, &invitation, "stranger", UNIX_TIME_S).await;
         assert_label_after_start(&mut cluster, 1, "stranger").await;
         let (operator, mesh) = (&cluster.operator, &cluster.meshes[0]);
-        let view = operator.get_view(mesh, &ViewScope::Members).await.unwrap();
+        let view = operator.read_members(mesh).await.unwrap();
         let closure = operator.sign_selective_closure(&view, invitation.id(), |_| false);
         mesh.submit_change(&closure.unwrap().encoded).await.unwrap();
         cluster.network.kill_node(BOX_INDEX);
@@ -233,7 +233,7 @@ fn box_that_is_relabeled_during_the_question_of_a_closure_stays_a_member() {
         let mut cluster = start_cluster().await;
         let (operator, mesh) = (cluster.operator.clone(), cluster.meshes[0].clone());
         let invitation = operator.create_invitation([4; 32]);
-        let view = operator.get_view(&mesh, &ViewScope::Members).await.unwrap();
+        let view = operator.read_members(&mesh).await.unwrap();
         relabel_box(&cluster, &invitation, "2C", UNIX_TIME_S).await;
         assert_label_after_start(&mut cluster, 1, "2C").await;
         let closure = operator.sign_invitation_closure(&view, invitation.id());

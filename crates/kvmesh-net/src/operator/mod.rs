@@ -1,0 +1,152 @@
+//! The steps of a change on the operator's computer: read, sign, confirm, and update the quorum
+//! set. The commands, the lab and the tests all take them here.
+
+mod protocol;
+mod reconfiguration;
+mod requests;
+
+use std::ops::Deref;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use kvmesh_core::identity::KeyPair;
+use kvmesh_log::Change;
+use kvmesh_log::templates::{EditBase, EditRequest, TemplateEdit, sign_edit};
+use kvmesh_records::MeshView;
+
+use crate::log::QUORUM_TIMEOUT;
+pub use protocol::{ChangeError, ChangeTarget, EncodedChange, Request, Response};
+pub(crate) use reconfiguration::MAX_PROBED_BOX_COUNT;
+pub use requests::{
+    Snapshot, fetch_blob, fetch_snapshot, probe_boxes, read_quorum, restore_change,
+};
+
+/// The operator's key. It dereferences to the signer of invitations, revocations and closures.
+#[derive(Clone)]
+pub struct Operator {
+    signer: kvmesh_records::Operator,
+    /// Orders the edits of [`Self::edit_template`] in place of a clock, which a simulation lacks.
+    edit_count: Arc<AtomicU64>,
+}
+
+impl Deref for Operator {
+    type Target = kvmesh_records::Operator;
+
+    fn deref(&self) -> &Self::Target {
+        &self.signer
+    }
+}
+
+/// Of a confirmed change.
+#[derive(Debug)]
+pub struct Confirmation {
+    /// Why the quorum set was not filled, or its dead members were not replaced.
+    pub quorum_error: Option<ChangeError>,
+}
+
+impl Operator {
+    pub fn new(key_pair: KeyPair) -> Self {
+        Self {
+            signer: kvmesh_records::Operator::new(key_pair),
+            edit_count: Arc::default(),
+        }
+    }
+
+    /// Reads a quorum, and returns what `target` then has.
+    pub async fn read_snapshot(&self, target: &impl ChangeTarget) -> Result<Snapshot, ChangeError> {
+        read_quorum(target, QUORUM_TIMEOUT, &[]).await?;
+        fetch_snapshot(target).await
+    }
+
+    /// Reads a quorum, and returns the member list of `target`.
+    pub async fn read_members(&self, target: &impl ChangeTarget) -> Result<MeshView, ChangeError> {
+        Ok(self.read_snapshot(target).await?.members_view)
+    }
+
+    /// Confirms `change`, and then updates the set. In that order, a revocation waits for nothing,
+    /// and the set is selected among the boxes that a closure has admitted.
+    pub async fn submit_change(
+        &self,
+        target: &impl ChangeTarget,
+        change: &Change,
+        base: Option<EditBase>,
+    ) -> Result<Confirmation, ChangeError> {
+        let request = Request::Submit {
+            change: change.into(),
+            base,
+        };
+        target
+            .send_request(request)
+            .await
+            .map_err(|error| match error {
+                ChangeError::Failed(cause) => ChangeError::Failed(format!(
+                    "the change is not confirmed, but may still take effect: {cause}"
+                )),
+                error => error,
+            })?;
+        let quorum_error = self.update_quorum(target).await.err();
+        // Without a set, no read is certain to find the three boxes that have the change.
+        if let Some(error) = &quorum_error
+            && !change.is_revocation()
+            && !fetch_snapshot(target)
+                .await
+                .is_ok_and(|snapshot| !snapshot.get_active_sets().sets.is_empty())
+        {
+            return Err(ChangeError::Unconfirmed(format!(
+                "cannot name the first quorum: {error}"
+            )));
+        }
+        Ok(Confirmation { quorum_error })
+    }
+
+    /// Publishes `text` without prompts or a replica. Resolves when it is confirmed.
+    pub async fn publish_template(
+        &self,
+        target: &impl ChangeTarget,
+        name: &str,
+        text: &str,
+    ) -> Result<(), ChangeError> {
+        self.edit_template(target, name, TemplateEdit::Publish(text.into()))
+            .await
+    }
+
+    /// Like [`Self::publish_template`], for any edit.
+    pub async fn edit_template(
+        &self,
+        target: &impl ChangeTarget,
+        name: &str,
+        edit: TemplateEdit,
+    ) -> Result<(), ChangeError> {
+        let snapshot = self.read_snapshot(target).await?;
+        let change = self.sign_edit(&snapshot, name, edit)?;
+        self.submit_change(target, &change, None).await.map(drop)
+    }
+
+    /// Signs the successor of the template `name` in `snapshot`. It outranks the concurrent edits
+    /// that this value or a clone has signed before.
+    pub fn sign_edit(
+        &self,
+        snapshot: &Snapshot,
+        name: &str,
+        edit: TemplateEdit,
+    ) -> Result<Change, ChangeError> {
+        let count = self.edit_count.fetch_add(1, Ordering::Relaxed) + 1;
+        let (register, box_id) = (&snapshot.register, snapshot.members_view.box_id);
+        let nonce = u128::from(count).to_le_bytes();
+        let request = EditRequest::new(register, name, edit, box_id, 1000 * count, nonce);
+        let signed = sign_edit(self.key_pair(), register, &request);
+        Ok(signed.map_err(ChangeError::create_refusal)?.change)
+    }
+}
+
+impl Operator {
+    pub async fn get_view(
+        &self,
+        mesh: &crate::mesh::Mesh,
+        scope: &kvmesh_records::ViewScope,
+    ) -> Result<MeshView, ChangeError> {
+        mesh.catch_up().await?;
+        MeshView::decode(self.public_key(), &mesh.export_view(scope))
+            .map_err(ChangeError::create_failure)
+    }
+}

@@ -1,0 +1,135 @@
+//! What the operator's computer asks of the box through which it makes changes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kvmesh_core::identity::{NodeId, PublicKey};
+use kvmesh_log::templates::EditBase;
+use kvmesh_log::{BlobRef, Change, Entry, EntryError, EntryId};
+use serde::{Deserialize, Serialize};
+
+/// A box, in this process or behind its HTTP API.
+pub trait ChangeTarget: Sync {
+    fn send_request(
+        &self,
+        request: Request,
+    ) -> impl Future<Output = Result<Response, ChangeError>> + Send;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum ChangeError {
+    /// The change cannot take effect later.
+    #[error("nothing was changed: {0}")]
+    Refused(String),
+    /// Of a step that submits no change.
+    #[error("{0}")]
+    NoQuorum(String),
+    /// The box has the change, and keeps spreading it.
+    #[error("the change is saved but not confirmed, and may still take effect: {0}")]
+    Unconfirmed(String),
+    /// It is unknown whether the box has received the request.
+    #[error("{0}")]
+    Failed(String),
+}
+
+impl ChangeError {
+    pub(crate) fn create_refusal(cause: impl ToString) -> Self {
+        Self::Refused(cause.to_string())
+    }
+
+    pub(crate) fn create_failure(cause: impl ToString) -> Self {
+        Self::Failed(cause.to_string())
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Is answered with [`Response::Snapshot`].
+    GetSnapshot,
+    /// Is answered with [`Response::Blob`].
+    GetBlob(BlobRef),
+    /// Merges the member list, the revocations and the log with a read quorum.
+    Read {
+        timeout: Duration,
+        /// The boxes that the command is about to revoke.
+        excluded_ids: Vec<NodeId>,
+    },
+    /// Stores and spreads what the operator has signed earlier, without a confirmation.
+    Restore(EncodedChange),
+    /// Stores and confirms a change. The box refuses it if `base` is outdated.
+    Submit {
+        change: EncodedChange,
+        base: Option<EditBase>,
+    },
+    /// Merges with these boxes. Is answered with [`Response::Boxes`], which lists those that respond.
+    Probe(Vec<NodeId>),
+    /// Copies the log to a write quorum of these boxes, which makes them voters.
+    Transfer(Vec<NodeId>),
+    /// Stores this proposal on a write quorum of every other active set, and merges with those.
+    HandOver(EntryId),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Response {
+    Done,
+    Snapshot {
+        operator: PublicKey,
+        members_view: Bytes,
+        entries: Vec<Bytes>,
+        missing_blobs: Vec<BlobRef>,
+    },
+    Blob(Option<Bytes>),
+    Boxes(Vec<NodeId>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct EncodedChange {
+    records: Vec<u8>,
+    entries: Vec<Bytes>,
+    blobs: Vec<Bytes>,
+}
+
+impl From<&Change> for EncodedChange {
+    fn from(change: &Change) -> Self {
+        let entries = change.entries.iter();
+        Self {
+            records: change.records.clone(),
+            entries: entries.map(|entry| entry.encoded().clone()).collect(),
+            blobs: change.blobs.clone(),
+        }
+    }
+}
+
+impl EncodedChange {
+    /// Verifies that `operator` has signed the entries. The caller verifies the records.
+    pub(crate) fn verify(self, operator: &PublicKey) -> Result<Change, EntryError> {
+        let blob_refs: Vec<_> = self
+            .blobs
+            .iter()
+            .map(|blob| BlobRef::compute(blob))
+            .collect();
+        let verify_entry = |encoded: &Bytes| -> Result<Arc<Entry>, EntryError> {
+            let entry = match Entry::verify(operator, encoded) {
+                Err(EntryError::BlobRequired(blob)) => {
+                    let index = blob_refs.iter().position(|other| *other == blob);
+                    let index = index.ok_or(EntryError::BlobRequired(blob))?;
+                    Entry::verify_with_blob(operator, encoded, &self.blobs[index])?
+                }
+                result => result?,
+            };
+            match entry.body().key.get_author() {
+                Some(author) => Err(EntryError::Invalid(format!(
+                    "its signer is the box {author:?}, not the operator"
+                ))),
+                None => Ok(entry),
+            }
+        };
+        let entries = self.entries.iter().map(verify_entry);
+        Ok(Change {
+            entries: entries.collect::<Result<_, _>>()?,
+            records: self.records,
+            blobs: self.blobs,
+        })
+    }
+}

@@ -1,0 +1,180 @@
+//! Fills the quorum set, replaces its dead members, and recovers from its loss.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use kvmesh_core::identity::NodeId;
+use kvmesh_log::quorum::{Candidate, MAX_SET_SIZE, MIN_COPY_COUNT, select_members};
+use kvmesh_log::{Change, Entry, EntryBody, Key, SetPhase, Value, ZoneId};
+use kvmesh_records::MeshView;
+
+use super::Operator;
+use super::protocol::{ChangeError, ChangeTarget, Request};
+use super::requests::{fetch_snapshot, probe_boxes, restore_change};
+
+/// Of one [`Request::Probe`].
+pub const MAX_PROBED_BOX_COUNT: usize = 128;
+const SET_KEY: Key = Key::Quorum(ZoneId::FIRST);
+
+impl Operator {
+    /// Names the set that [`select_members`] selects, unless that is in effect. Call after a read
+    /// or a confirmed change: the new members become voters with the log of `target`.
+    pub async fn update_quorum(&self, target: &impl ChangeTarget) -> Result<(), ChangeError> {
+        let snapshot = fetch_snapshot(target).await?;
+        let (view, active) = (&snapshot.members_view, snapshot.get_active_sets());
+        let settled_members = active.get_settled_set().map(|set| &set.members);
+        let box_ids = Vec::from_iter(view.get_members().iter().map(|member| member.id));
+        if settled_members == Some(&box_ids) {
+            return Ok(());
+        }
+        let current_members = active.collect_members();
+        let candidates = self
+            .probe_candidates(target, view, &current_members)
+            .await?;
+        let members = select_members(&current_members, &candidates);
+        if settled_members == Some(&members) {
+            return Ok(());
+        }
+        // A box with a new log is no voter, and the proposal would block every read until it is.
+        target
+            .send_request(Request::Transfer(members.clone()))
+            .await?;
+        let mut parents = snapshot.register.list_heads(&SET_KEY).to_vec();
+        if !parents.is_empty() {
+            let proposal = self.sign_set(&members, SetPhase::Proposed, &parents)?;
+            restore_change(target, &Change::from(proposal.clone())).await?;
+            target
+                .send_request(Request::HandOver(proposal.id()))
+                .await?;
+            target
+                .send_request(Request::Transfer(members.clone()))
+                .await?;
+            parents = vec![proposal];
+        }
+        self.complete_set(target, &members, &parents).await
+    }
+
+    /// Names a set of the boxes that respond, without a quorum of the present one. A change that
+    /// none of them has is no longer read, so first restore the operator's replica on `target`.
+    pub async fn recover_quorum(&self, target: &impl ChangeTarget) -> Result<(), ChangeError> {
+        let snapshot = fetch_snapshot(target).await?;
+        let current_members = snapshot.get_active_sets().collect_members();
+        let view = &snapshot.members_view;
+        let mut candidates = self
+            .probe_candidates(target, view, &current_members)
+            .await?;
+        candidates.retain(|candidate| candidate.is_responsive);
+        let members = select_members(&current_members, &candidates);
+        // The probes may have brought further sets.
+        let register = fetch_snapshot(target).await?.register;
+        target
+            .send_request(Request::Transfer(members.clone()))
+            .await?;
+        self.complete_set(target, &members, register.list_heads(&SET_KEY))
+            .await
+    }
+
+    async fn complete_set(
+        &self,
+        target: &impl ChangeTarget,
+        members: &[NodeId],
+        parents: &[Arc<Entry>],
+    ) -> Result<(), ChangeError> {
+        let change = Change::from(self.sign_set(members, SetPhase::Complete, parents)?);
+        let request = Request::Submit {
+            change: (&change).into(),
+            base: None,
+        };
+        target.send_request(request).await.map(drop)
+    }
+
+    /// Every head counts, so the entry needs no time, and equal proposals may be one entry.
+    pub fn sign_set(
+        &self,
+        members: &[NodeId],
+        phase: SetPhase,
+        parents: &[Arc<Entry>],
+    ) -> Result<Arc<Entry>, ChangeError> {
+        let versions = parents.iter().map(|parent| parent.body().version);
+        let body = EntryBody {
+            key: SET_KEY,
+            value: Value::Members {
+                members: members.to_vec(),
+                phase,
+            },
+            version: versions.max().unwrap_or(0) + 1,
+            supersedes: parents.iter().map(|parent| parent.id()).collect(),
+            issued_unix_ms: 0,
+            nonce: [0; 16],
+        };
+        Entry::sign(&self.public_key(), self.key_pair(), body).map_err(ChangeError::create_refusal)
+    }
+
+    /// Probes `current_members`, and then other boxes until no further one could be selected.
+    async fn probe_candidates(
+        &self,
+        target: &impl ChangeTarget,
+        view: &MeshView,
+        current_members: &BTreeSet<NodeId>,
+    ) -> Result<Vec<Candidate>, ChangeError> {
+        let mut candidates = self.list_candidates(view, current_members);
+        let mut probed_count = 0;
+        while let Some(next) = candidates.get(probed_count) {
+            let rivals = candidates.iter().filter(|candidate| {
+                candidate.is_responsive && candidate.is_confirmed >= next.is_confirmed
+            });
+            if rivals.count() >= MAX_SET_SIZE {
+                break;
+            }
+            let batch_size = probed_count.max(current_members.len());
+            let batch_size = batch_size.clamp(MAX_SET_SIZE, MAX_PROBED_BOX_COUNT);
+            let end_index = candidates.len().min(probed_count + batch_size);
+            let batch = &mut candidates[probed_count..end_index];
+            let ids = batch.iter().map(|candidate| candidate.id).collect();
+            let responsive_ids = probe_boxes(target, ids).await?;
+            for candidate in batch {
+                candidate.is_responsive = responsive_ids.contains(&candidate.id);
+            }
+            probed_count = end_index;
+        }
+        let reached_count = candidates
+            .iter()
+            .filter(|candidate| candidate.is_responsive)
+            .count();
+        let required_count = candidates.len().clamp(1, MIN_COPY_COUNT);
+        if reached_count < required_count {
+            return Err(ChangeError::NoQuorum(format!(
+                "only {reached_count} of the {required_count} required boxes responded; start more boxes, or revoke those that are gone"
+            )));
+        }
+        Ok(candidates)
+    }
+
+    /// Returns all boxes of `view` in the order of their probes.
+    fn list_candidates(
+        &self,
+        view: &MeshView,
+        current_members: &BTreeSet<NodeId>,
+    ) -> Vec<Candidate> {
+        // No box can predict its rank, and choose its ID accordingly.
+        let rank_key = blake3::hash(&kvmesh_core::codec::encode(
+            &self.key_pair().sign("quorum rank", &()),
+        ));
+        let members = view.get_members();
+        let candidates = members.iter().map(|member| Candidate {
+            id: member.id,
+            is_confirmed: view.is_invitation_closed(&member.invitation),
+            is_responsive: false,
+        });
+        let mut candidates: Vec<_> = candidates.collect();
+        candidates.sort_by_cached_key(|candidate| {
+            (
+                !current_members.contains(&candidate.id),
+                !candidate.is_confirmed,
+                candidate.id != view.box_id,
+                <[u8; 32]>::from(blake3::keyed_hash(rank_key.as_bytes(), &candidate.id.0)),
+            )
+        });
+        candidates
+    }
+}

@@ -1,0 +1,97 @@
+//! The requests to a box that need no key.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kvmesh_core::identity::NodeId;
+use kvmesh_log::quorum::ActiveSets;
+use kvmesh_log::{BlobRef, Change, Entry, Register, ZoneId};
+use kvmesh_records::MeshView;
+
+use super::protocol::{ChangeError, ChangeTarget, Request, Response};
+
+/// What one box has at one time.
+pub struct Snapshot {
+    /// Members, revocations and closures.
+    pub members_view: MeshView,
+    pub register: Register,
+    /// Those that `register` requires, and that the box has yet to download.
+    pub missing_blobs: Vec<BlobRef>,
+}
+
+impl Snapshot {
+    pub fn get_active_sets(&self) -> ActiveSets {
+        ActiveSets::from_register(&self.register, ZoneId::FIRST)
+    }
+}
+
+/// Works while the box's peers are down.
+pub async fn fetch_snapshot(target: &impl ChangeTarget) -> Result<Snapshot, ChangeError> {
+    let Response::Snapshot {
+        operator,
+        members_view,
+        entries,
+        missing_blobs,
+    } = target.send_request(Request::GetSnapshot).await?
+    else {
+        return Err(create_type_error());
+    };
+    // The records of an imported entry are verified when its text is decoded.
+    let entries = entries.iter().map(|entry| Entry::load(&operator, entry));
+    Ok(Snapshot {
+        members_view: MeshView::decode(operator, &members_view)
+            .map_err(ChangeError::create_failure)?,
+        register: entries
+            .collect::<Result<_, _>>()
+            .map_err(ChangeError::create_failure)?,
+        missing_blobs,
+    })
+}
+
+/// Returns `None` if the box lacks `blob`.
+pub async fn fetch_blob(
+    target: &impl ChangeTarget,
+    blob: &BlobRef,
+) -> Result<Option<Bytes>, ChangeError> {
+    match target.send_request(Request::GetBlob(*blob)).await? {
+        Response::Blob(bytes) => Ok(bytes.filter(|bytes| BlobRef::compute(bytes) == *blob)),
+        _ => Err(create_type_error()),
+    }
+}
+
+/// Resolves once the box has every confirmed change. `excluded_ids` are about to be revoked.
+pub async fn read_quorum(
+    target: &impl ChangeTarget,
+    timeout: Duration,
+    excluded_ids: &[NodeId],
+) -> Result<(), ChangeError> {
+    let request = Request::Read {
+        timeout,
+        excluded_ids: excluded_ids.to_vec(),
+    };
+    target.send_request(request).await.map(drop)
+}
+
+/// Hands the box what the operator has signed earlier. Nothing is confirmed.
+pub async fn restore_change(
+    target: &impl ChangeTarget,
+    change: &Change,
+) -> Result<(), ChangeError> {
+    let request = Request::Restore(change.into());
+    target.send_request(request).await.map(drop)
+}
+
+/// Returns those of `ids` that respond.
+pub async fn probe_boxes(
+    target: &impl ChangeTarget,
+    ids: Vec<NodeId>,
+) -> Result<Vec<NodeId>, ChangeError> {
+    match target.send_request(Request::Probe(ids)).await? {
+        Response::Boxes(ids) => Ok(ids),
+        _ => Err(create_type_error()),
+    }
+}
+
+fn create_type_error() -> ChangeError {
+    ChangeError::create_failure("the box sent a response of the wrong type")
+}

@@ -1,0 +1,169 @@
+//! This computer's replica of the operator's entries and their texts. It restores what a box lacks,
+//! also after the loss of the quorum. Each file is named after its content, so commands need no lock.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context;
+use bytes::Bytes;
+use kvmesh_core::identity::PublicKey;
+use kvmesh_log::{BlobRef, Change, Entry, Register};
+use kvmesh_net::operator::Snapshot;
+
+use crate::text_file::replace_file;
+
+const ENTRY_EXTENSION: &str = "entry";
+const BLOB_EXTENSION: &str = "blob";
+
+pub struct Replica {
+    pub directory: PathBuf,
+    pub operator: PublicKey,
+}
+
+impl Replica {
+    /// Skips a damaged file, whose entry a box can supply again.
+    pub fn load_register(&self) -> anyhow::Result<Register> {
+        let mut register = Register::default();
+        for path in self.list_files(ENTRY_EXTENSION)? {
+            let Some(encoded) = read_file(&path)? else {
+                continue;
+            };
+            match Entry::load(&self.operator, &encoded) {
+                Ok(entry) if self.get_entry_path(&entry) == path => register.extend([entry]),
+                _ => eprintln!("warning: ignoring the damaged file {}", path.display()),
+            }
+        }
+        Ok(register)
+    }
+
+    /// Returns `None` if `blob` is absent or damaged.
+    pub fn read_blob(&self, blob: &BlobRef) -> anyhow::Result<Option<Bytes>> {
+        let bytes = read_file(&self.get_blob_path(blob))?;
+        Ok(bytes.filter(|bytes| BlobRef::compute(bytes) == *blob))
+    }
+
+    pub fn save_change(&self, change: &Change) -> anyhow::Result<()> {
+        for blob in &change.blobs {
+            write_file(&self.get_blob_path(&BlobRef::compute(blob)), blob)?;
+        }
+        for entry in &change.entries {
+            write_file(&self.get_entry_path(entry), entry.encoded())?;
+        }
+        Ok(())
+    }
+
+    /// Adds the operator's entries of `register`, and their blobs from `fetch_blob`. Deletes the
+    /// texts that have left the history.
+    pub fn merge_register(
+        &self,
+        register: &Register,
+        fetch_blob: impl Fn(&BlobRef) -> anyhow::Result<Option<Bytes>>,
+    ) -> anyhow::Result<()> {
+        let mut merged = self.load_register()?;
+        let is_new = |entry: &&Arc<Entry>| {
+            entry.body().key.get_author().is_none() && !merged.contains(&entry.id())
+        };
+        let mut change = Change {
+            entries: register.iter().filter(is_new).cloned().collect(),
+            ..Change::default()
+        };
+        merged.extend(change.entries.iter().cloned());
+        let required_blobs = merged.list_required_blobs();
+        for blob in &required_blobs {
+            if self.read_blob(blob)?.is_none() {
+                change.blobs.extend(fetch_blob(blob)?);
+            }
+        }
+        self.save_change(&change)?;
+        for blob in merged.iter().filter_map(|entry| entry.blob()) {
+            if !required_blobs.contains(&blob) {
+                remove_file(&self.get_blob_path(&blob))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn remove_entry(&self, entry: &Entry) -> anyhow::Result<()> {
+        remove_file(&self.get_entry_path(entry))
+    }
+
+    /// Returns a change for each entry of `register` that the box of `snapshot` lacks, or whose blob
+    /// it lacks. The newest come first, so that no replaced text is in effect meanwhile.
+    pub fn list_missing_changes(
+        &self,
+        register: &Register,
+        snapshot: &Snapshot,
+    ) -> anyhow::Result<Vec<Change>> {
+        let required_blobs = register.list_required_blobs();
+        let keys = register
+            .iter_keys(..)
+            .filter(|key| key.get_author().is_none());
+        let mut changes = Vec::new();
+        for entry in keys.flat_map(|key| register.list_history(key)) {
+            let blob = entry.blob().filter(|blob| required_blobs.contains(blob));
+            let lacks_blob = blob.is_some_and(|blob| snapshot.missing_blobs.contains(&blob));
+            if snapshot.register.contains(&entry.id()) && !lacks_blob {
+                continue;
+            }
+            let mut change = Change::from(entry.clone());
+            if let Some(blob) = blob {
+                // Without its text, an entry would only make the template unavailable.
+                let Some(bytes) = self.read_blob(&blob)? else {
+                    continue;
+                };
+                change.blobs.push(bytes);
+            }
+            changes.push(change);
+        }
+        Ok(changes)
+    }
+
+    fn get_entry_path(&self, entry: &Entry) -> PathBuf {
+        self.directory
+            .join(format!("{}.{ENTRY_EXTENSION}", entry.id()))
+    }
+
+    fn get_blob_path(&self, blob: &BlobRef) -> PathBuf {
+        self.directory
+            .join(format!("{}.{BLOB_EXTENSION}", hex::encode(blob.digest.0)))
+    }
+
+    fn list_files(&self, extension: &str) -> anyhow::Result<Vec<PathBuf>> {
+        let list_paths = || -> io::Result<Vec<PathBuf>> {
+            let files = std::fs::read_dir(&self.directory)?;
+            files.map(|file| Ok(file?.path())).collect()
+        };
+        let mut paths = ignore_absence(list_paths())
+            .with_context(|| format!("cannot read {}", self.directory.display()))?
+            .unwrap_or_default();
+        paths.retain(|path| path.extension().is_some_and(|actual| actual == extension));
+        Ok(paths)
+    }
+}
+
+fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
+    }
+}
+
+fn read_file(path: &Path) -> anyhow::Result<Option<Bytes>> {
+    ignore_absence(std::fs::read(path).map(Bytes::from))
+        .with_context(|| format!("cannot read {}", path.display()))
+}
+
+fn remove_file(path: &Path) -> anyhow::Result<()> {
+    ignore_absence(std::fs::remove_file(path))
+        .with_context(|| format!("cannot remove {}", path.display()))?;
+    Ok(())
+}
+
+fn write_file(path: &Path, content: &[u8]) -> anyhow::Result<()> {
+    let write_content = || {
+        std::fs::create_dir_all(path.parent().unwrap_or(path))?;
+        replace_file(path, content)
+    };
+    write_content().with_context(|| format!("cannot write {}", path.display()))
+}
