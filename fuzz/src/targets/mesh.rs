@@ -10,7 +10,7 @@ use bytes::Bytes;
 use kvmesh_core::codec::encode;
 use kvmesh_core::digest::Digest;
 use kvmesh_core::interceptor::set_interceptor;
-use kvmesh_net::mesh::{Credentials, MemberTopic, Urgency, ViewScope};
+use kvmesh_net::mesh::{Credentials, MemberTopic, Urgency};
 use kvmesh_node::Evidence;
 use kvmesh_platform::Socket;
 use kvmesh_sim::SimNetwork;
@@ -122,12 +122,18 @@ async fn run_scenario(network: &SimNetwork, mutator: &SharedMutator) {
     }
 
     let mesh = &boxes[0].mesh;
-    let view = operator.read_members(mesh).await;
-    let closure =
-        view.and_then(|view| operator.sign_invitation_closure(&view, create_invitation().id()));
-    for change in [closure, operator.sign_revocation(boxes[3].mesh.local_id())]
-        .into_iter()
-        .flatten()
+    let view = operator.read_members(mesh).await.ok();
+    let closure = view.and_then(|view| {
+        operator
+            .sign_invitation_closure(&view, create_invitation().id())
+            .ok()
+    });
+    for change in [
+        closure,
+        operator.sign_revocation(boxes[3].mesh.local_id()).ok(),
+    ]
+    .into_iter()
+    .flatten()
     {
         let _ = mesh.submit_change(&change.encoded).await;
     }
