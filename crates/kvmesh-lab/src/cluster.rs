@@ -134,6 +134,8 @@ impl ModelVariant {
 /// One streaming, greedy chat request.
 #[derive(Clone, Debug)]
 pub struct ChatRequest {
+    /// The published template that the request selects as its model.
+    pub template_name: Option<String>,
     /// Empty if there is no system message.
     pub system_text: Arc<str>,
     /// The leading bytes of `system_text` that are marked as shareable.
@@ -167,6 +169,13 @@ pub struct Answer {
     pub text: String,
     pub first_token_time: Instant,
     pub sources: TokenSources,
+    pub template: StatedTemplate,
+}
+
+/// What a response says about the template that the node inserted.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct StatedTemplate {
+    pub template_version: Option<u64>,
 }
 
 /// Cumulative control packets by the name of a datagram service, and under `streams` and `other`.
@@ -182,6 +191,12 @@ pub trait Cluster {
 
     /// Resolves once the publication is confirmed.
     async fn publish_template(&self, publication: &Publication) -> Result<()>;
+
+    /// Whether prompts select confirmed templates as their model. Otherwise they send the text. The
+    /// replay can check a version only if `publish_template` makes and confirms every edit.
+    fn selects_templates(&self) -> bool {
+        true
+    }
 
     /// Kills a node. With `is_power_off`, its radio stops forwarding until `start_node`. The node may
     /// already be stopped or paused.

@@ -3,7 +3,8 @@
 //! All times are seconds from time 0. The history has negative times, earlier than in the workload
 //! because a settling period follows it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::BlockId;
@@ -11,7 +12,7 @@ use kvmesh_core::trace::Event;
 use kvmesh_node::TokenSources;
 use serde::Serialize;
 
-use crate::cluster::{ChatRequest, ModelVariant, ServicePackets};
+use crate::cluster::{ChatRequest, ModelVariant, ServicePackets, StatedTemplate};
 use crate::links::TrafficCounters;
 use crate::real_model::RealModel;
 use crate::workload::{Fault, Publication};
@@ -35,6 +36,8 @@ pub struct Evidence {
     pub trust_loss_time_s: Option<f64>,
     /// Each with the time at which it began.
     pub publications: Vec<Timed<Publication>>,
+    /// By name. Version `n` has the index `n - 1`. Empty unless prompts select templates.
+    pub template_versions: BTreeMap<String, Vec<TemplateVersion>>,
     /// Each with the time at which it began.
     pub faults: Vec<Timed<Fault>>,
     /// The revoked nodes, each with the time of signing.
@@ -72,6 +75,10 @@ impl Evidence {
         for listing in &mut self.disk_listings {
             listing.time_s += offset_s;
         }
+        for version in self.template_versions.values_mut().flatten() {
+            version.submitted_s += offset_s;
+            version.confirmed_s += offset_s;
+        }
         for trace in &mut self.traces {
             shift_items(trace, offset_s);
         }
@@ -80,6 +87,25 @@ impl Evidence {
         shift_items(&mut self.control_intervals, offset_s);
         shift_items(&mut self.corrupted_files, offset_s);
     }
+
+    /// The version of the selected template that the response to `prompt` states, if it exists.
+    pub fn get_stated_version(&self, prompt: &PromptEvidence) -> Option<&TemplateVersion> {
+        let versions = self
+            .template_versions
+            .get(prompt.request.template_name.as_ref()?)?;
+        versions.get(prompt.template.template_version?.checked_sub(1)? as usize)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct TemplateVersion {
+    /// The node that it was published through.
+    pub node: usize,
+    pub text: Arc<str>,
+    /// Infinite while the previous version is unconfirmed.
+    pub submitted_s: f64,
+    /// Infinite until it is confirmed.
+    pub confirmed_s: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -110,6 +136,8 @@ pub struct PromptEvidence {
     pub finished_s: f64,
     pub variant: ModelVariant,
     pub request: ChatRequest,
+    /// Empty without an answer.
+    pub template: StatedTemplate,
     pub outcome: PromptOutcome,
 }
 

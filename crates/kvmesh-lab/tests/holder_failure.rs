@@ -96,6 +96,7 @@ fn run_trial(
     );
     let system_text = generate_text(0, "template", template_tokens);
     let request = ChatRequest {
+        template_name: None,
         shared_prefix_bytes: system_text.len(),
         system_text: system_text.into(),
         turns: vec![generate_text(0, "question", 10)],

@@ -7,7 +7,9 @@ use kvmesh_engine::stand_in::CALIBRATED_DECODE_TIME;
 use kvmesh_node::TokenSources;
 
 use super::Run;
-use crate::evidence::{Evidence, PromptEvidence, PromptOutcome, Timed};
+use super::prompts::{describe_prompt, get_wait_end_s, group_prompts_by_node};
+use super::templates::get_template_wait_end_s;
+use crate::evidence::{PromptEvidence, PromptOutcome, Timed};
 
 const MAX_FALLBACK_DELAY_S: f64 = 2.0;
 
@@ -88,13 +90,6 @@ pub(super) fn find_unanswered_prompts(run: &Run) -> Vec<String> {
         .iter()
         .filter_map(check_prompt)
         .collect()
-}
-
-pub(super) fn describe_prompt(prompt: &PromptEvidence) -> String {
-    format!(
-        "the prompt of line {} on node {} at {:.1} s",
-        prompt.line, prompt.node, prompt.at_s
-    )
 }
 
 pub(super) fn find_slow_fallbacks(run: &Run) -> Vec<String> {
@@ -199,6 +194,7 @@ fn measure_idle_time_s(
     let PromptOutcome::Answered { sources, .. } = &prompt.outcome else {
         return 0.0;
     };
+    let start_s = start_s.max(get_template_wait_end_s(run, prompt));
     let (_, own_time_s) = measure_own_wait(run, prompts, prompt, start_s);
     let idle_time_s = own_time_s - compute_local_ttft_s(run, sources);
     // The tokens of a discarded run are not in `sources`.
@@ -207,14 +203,6 @@ fn measure_idle_time_s(
         .map_or(idle_time_s, |delay| {
             idle_time_s.min(delay.delay_s - delay.discarded_time_s)
         })
-}
-
-/// The time of the first token, or of the failure.
-pub(super) fn get_wait_end_s(prompt: &PromptEvidence) -> f64 {
-    match prompt.outcome {
-        PromptOutcome::Answered { ttft_s, .. } => prompt.at_s + ttft_s,
-        _ => prompt.finished_s,
-    }
 }
 
 /// Returns the start and the total length of the parts of `prompt`'s wait from `start_s` on that no
@@ -319,18 +307,6 @@ pub(super) fn compute_local_ttft_s(run: &Run, sources: &TokenSources) -> f64 {
     profile.compute_restore_time_s(sources.local_tokens)
         + missing_tokens as f64 / profile.prefill_tokens_per_s
         + CALIBRATED_DECODE_TIME.as_secs_f64()
-}
-
-/// Each node's prompts are in the order in which they were sent.
-pub(super) fn group_prompts_by_node(evidence: &Evidence) -> Vec<Vec<&PromptEvidence>> {
-    let mut prompts_by_node = vec![Vec::new(); evidence.traces.len()];
-    for prompt in &evidence.prompts {
-        prompts_by_node[prompt.node].push(prompt);
-    }
-    for prompts in &mut prompts_by_node {
-        prompts.sort_by(|left, right| left.sent_s.total_cmp(&right.sent_s));
-    }
-    prompts_by_node
 }
 
 /// Measures, on the client's clock, each answered prompt.

@@ -8,6 +8,8 @@
 //! - Packets are encrypted, so privacy is checked on keys, files and summary bits, not on payloads.
 //! - A request that is lost counts as a contact only in a simulation, and not on a reused connection.
 //! - A text counts as public if any node marked it, or the operator published it, at any time.
+//! - A template's version is judged by the connection to the node that published it. The fuzzer's
+//!   prompts send the text instead of selecting it.
 //! - `flood` keeps no catalogs after the history, so `catalog_delay` is not checked for it.
 //!
 //! Focused tests cover what random faults rarely reach. Run each with `cargo test --workspace NAME`:
@@ -27,10 +29,12 @@ mod holdings;
 mod intervals;
 mod lookups;
 mod privacy;
+mod prompts;
 mod removals;
 mod servability;
 mod starvation;
 mod summary_bits;
+mod templates;
 #[cfg(test)]
 mod tests;
 mod timeline;
@@ -126,7 +130,11 @@ pub(crate) fn check_promises_with_restarts(
     };
     let check_kind = |kind| {
         let descriptions = match kind {
-            ViolationKind::WrongAnswer => answers::find_wrong_answers(run),
+            ViolationKind::WrongAnswer => [
+                answers::find_wrong_answers(run),
+                templates::find_disallowed_versions(run),
+            ]
+            .concat(),
             ViolationKind::Unanswered if is_speed_known => [
                 answers::find_unanswered_prompts(run),
                 starvation::find_starved_prompts(run),

@@ -4,9 +4,9 @@ use kvmesh_engine::stand_in::CALIBRATED_DECODE_TIME;
 use kvmesh_node::TokenSources;
 
 use super::Run;
-use super::answers::{
-    compute_local_ttft_s, describe_prompt, get_wait_end_s, group_prompts_by_node,
-};
+use super::answers::compute_local_ttft_s;
+use super::prompts::{describe_prompt, get_wait_end_s, group_prompts_by_node};
+use super::templates::get_template_wait_end_s;
 use crate::evidence::{PromptEvidence, PromptOutcome};
 
 /// After waiting this many times its own work, a prompt outranks every new one.
@@ -24,8 +24,9 @@ pub(super) fn find_starved_prompts(run: &Run) -> Vec<String> {
             |prompt: &&&PromptEvidence| matches!(prompt.outcome, PromptOutcome::Answered { .. });
         for prompt in prompts.iter().filter(is_answered) {
             let end_s = get_wait_end_s(prompt);
+            let ready_s = get_template_wait_end_s(run, prompt);
             let overtaking_end_s =
-                end_s.min(prompt.sent_s + MAX_OVERTAKING_FACTOR * compute_work_s(run, prompt));
+                end_s.min(ready_s + MAX_OVERTAKING_FACTOR * compute_work_s(run, prompt));
             let limit_s: f64 = (prompts.iter())
                 .filter(|other| {
                     other.finished_s >= prompt.sent_s && other.sent_s <= overtaking_end_s
@@ -33,7 +34,7 @@ pub(super) fn find_starved_prompts(run: &Run) -> Vec<String> {
                 .map(|other| MAX_RUN_COUNT * compute_work_s(run, other) + MARGIN_S)
                 .sum();
             run.count_cases("starvation", 1);
-            let wait_s = end_s - prompt.sent_s;
+            let wait_s = end_s - ready_s;
             if wait_s > limit_s {
                 descriptions.push(format!(
                     "{} waited {wait_s:.1} s; the prompts that may precede it explain {limit_s:.1} s",

@@ -10,7 +10,7 @@ use kvmesh_node::TokenSources;
 use kvmesh_store::format::FileName;
 
 use super::check_promises;
-use crate::cluster::{ChatRequest, ClusterSettings, ModelVariant};
+use crate::cluster::{ChatRequest, ClusterSettings, ModelVariant, StatedTemplate};
 use crate::evidence::ViolationKind::*;
 use crate::evidence::{
     BlockFile, CorruptedFile, DiskListing, Evidence, PromptEvidence, PromptOutcome, Timed,
@@ -19,6 +19,8 @@ use crate::evidence::{
 use crate::links::TrafficCounters;
 use crate::policy::LabPolicy;
 use crate::workload::{Fault, FaultAction, LinkFault, Scenario, Topology};
+
+mod templates;
 
 const MARKED_TEXT: &str = "one two three four ";
 const PRIVATE_TEXT: &str = "one two three four my secret ";
@@ -217,11 +219,13 @@ fn create_prompt() -> PromptEvidence {
         finished_s: 110.0,
         variant: ModelVariant::default(),
         request: ChatRequest {
+            template_name: None,
             system_text: PRIVATE_TEXT.into(),
             shared_prefix_bytes: MARKED_TEXT.len(),
             turns: vec!["hello".into()],
             max_tokens: 1,
         },
+        template: StatedTemplate::default(),
         outcome: create_answer(3.0, true),
     }
 }

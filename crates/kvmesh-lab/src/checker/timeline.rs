@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kvmesh_sim::LinkModel;
 
-use super::intervals::{Intervals, subtract_periods};
+use super::intervals::{Intervals, overlaps, subtract_periods};
 use crate::evidence::{Evidence, Timed};
 use crate::links::create_link_config;
 use crate::workload::{FaultAction, LinkFault, Scenario, Topology};
@@ -113,6 +113,23 @@ impl Timeline {
 
     pub fn was_paused(&self, node: usize, period: &Range<f64>) -> bool {
         self.nodes[node].paused.overlaps(period)
+    }
+
+    /// Whether a link fault kept `node` from another node that was running, at any time in `period`.
+    pub fn was_separated(&self, node: usize, period: &Range<f64>) -> bool {
+        let mut partitions = self
+            .injected_partitions
+            .0
+            .iter()
+            .chain(&self.routing_partitions.0);
+        self.nodes[node].disconnected.overlaps(period)
+            || partitions.any(|partition| {
+                let is_separated = |other: usize| {
+                    partition.components[other] != partition.components[node]
+                        && !self.nodes[other].stopped.overlaps(&partition.period)
+                };
+                overlaps(&partition.period, period) && (0..self.nodes.len()).any(is_separated)
+            })
     }
 
     /// The periods from a kill or power-off of `node` to its next start.

@@ -95,6 +95,7 @@ fn create_request() -> ChatRequest {
     };
     let system_text: String = (1..=RULE_COUNT).map(format_rule).collect();
     ChatRequest {
+        template_name: None,
         shared_prefix_bytes: system_text.len(),
         system_text: system_text.into(),
         turns: vec!["When may flat 12 use the laundry room?".into()],

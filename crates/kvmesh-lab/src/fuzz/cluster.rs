@@ -349,6 +349,10 @@ impl Cluster for FaultyCluster<'_> {
         Ok(())
     }
 
+    fn selects_templates(&self) -> bool {
+        false
+    }
+
     async fn stop_node(&self, node: usize, is_power_off: bool) -> Result<()> {
         self.stopped_nodes.borrow_mut().insert(node);
         if let Some(revocation) = self.revocation.get() {

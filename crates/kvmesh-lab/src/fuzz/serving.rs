@@ -82,6 +82,7 @@ pub async fn probe_holders(case: &Case, cluster: &FaultyCluster<'_>, record_prob
 
 pub fn lay_out_prompt(node: &Node, prompt: &PromptEvent) -> Option<Layout> {
     let request = ChatRequest {
+        template_name: None,
         system_text: prompt.system_text.clone(),
         shared_prefix_bytes: usize::from(prompt.is_marked) * prompt.instruction_bytes,
         turns: vec![prompt.user_text.clone()],

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
-use crate::cluster::{Answer, ChatRequest};
+use crate::cluster::{Answer, ChatRequest, StatedTemplate};
 
 pub fn create_client() -> Result<reqwest::Client> {
     // A pooled connection would be stale after a node's restart.
@@ -35,6 +35,7 @@ pub async fn send_chat_request(
     );
 
     let (mut text, mut first_token_time, mut sources) = (String::new(), None, None);
+    let mut template = StatedTemplate::default();
     let mut buffer = Vec::new();
     while let Some(bytes) = response.chunk().await? {
         buffer.extend_from_slice(&bytes);
@@ -48,6 +49,7 @@ pub async fn send_chat_request(
                     text,
                     first_token_time: first_token_time.context("the answer is empty")?,
                     sources: sources.context("the stream has no usage chunk")?,
+                    template,
                 });
             }
             let mut chunk: Value = serde_json::from_slice(data)?;
@@ -63,6 +65,7 @@ pub async fn send_chat_request(
                 first_token_time.get_or_insert_with(Instant::now);
             }
             if let Some(value) = chunk.get_mut("kvmesh") {
+                template = serde_json::from_value(value.clone())?;
                 sources = serde_json::from_value(value.take())?;
             }
         }
@@ -91,6 +94,7 @@ fn format_body(request: &ChatRequest) -> Value {
         .into_iter()
         .map(|message| json!({ "role": message.role.as_str(), "content": message.content }));
     json!({
+        "model": request.template_name,
         "messages": messages.collect::<Vec<_>>(),
         "max_tokens": request.max_tokens,
         "temperature": 0,

@@ -4,6 +4,7 @@ mod control_traffic;
 mod disk;
 mod faults;
 mod prompts;
+mod publications;
 mod reference;
 #[cfg(test)]
 mod tests;
@@ -18,17 +19,16 @@ use futures::future::{LocalBoxFuture, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::cluster::{Cluster, ClusterSettings, ModelVariant};
 use crate::evidence::{Evidence, Timed};
 use crate::real_model::RealModel;
-use crate::workload::{EventKind, Publication, Workload, WorkloadEvent};
+use crate::workload::{EventKind, Workload, WorkloadEvent};
 
 /// Passes at calibrated speed between the history and time 0.
 const SETTLING_DURATION: Duration = Duration::from_secs(60);
-const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(600);
 const MIN_TRAFFIC_SAMPLE_INTERVAL_S: f64 = 5.0;
 /// A longer run is sampled less often.
 const MAX_TRAFFIC_SAMPLE_COUNT: f64 = 20_000.0;
@@ -54,6 +54,8 @@ pub struct Replay<'a> {
     nodes: RefCell<Vec<NodeState>>,
     /// The earlier turns of each conversation. A prompt holds the lock until it has finished.
     conversations: RefCell<BTreeMap<String, Arc<Mutex<Vec<String>>>>>,
+    /// By template name. A publication holds the lock until it is confirmed.
+    publication_locks: RefCell<BTreeMap<String, Arc<Mutex<()>>>>,
     evidence: RefCell<Evidence>,
 }
 
@@ -72,6 +74,7 @@ impl<'a> Replay<'a> {
             workload,
             nodes: RefCell::new(node_indexes.map(|_| NodeState::default()).collect()),
             conversations: RefCell::default(),
+            publication_locks: RefCell::default(),
             evidence: RefCell::new(evidence),
         }
     }
@@ -158,15 +161,7 @@ impl<'a> Replay<'a> {
     pub async fn finish(self) -> Result<Evidence> {
         let mut evidence = self.evidence.into_inner();
         evidence.prompts.sort_by_key(|prompt| prompt.line);
-        match &evidence.real_model {
-            Some(model) => {
-                // The nodes have ended, so the memory of as many engines is free.
-                let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-                let engine_count = core_count.min(evidence.node_ids.len());
-                reference::compare_real_answers(model, &mut evidence.prompts, engine_count).await?;
-            }
-            None => reference::compare_answers(&mut evidence.prompts).await?,
-        }
+        reference::compare_answers(&mut evidence).await?;
         Ok(evidence)
     }
 }
@@ -234,25 +229,6 @@ impl<'a> Phase<'a> {
         }
         sleep_until(self.get_instant(end_s)).await;
         Ok(())
-    }
-
-    fn start_publication(self, publication: &'a Publication) -> Task<'a> {
-        let record = self.add_timestamp(publication.clone());
-        self.replay.evidence.borrow_mut().publications.push(record);
-        let fault_lock = self.replay.nodes.borrow()[publication.node]
-            .fault_lock
-            .clone();
-        Box::pin(async move {
-            drop(fault_lock.lock().await);
-            timeout(
-                PUBLICATION_TIMEOUT,
-                self.cluster.publish_template(publication),
-            )
-            .await
-            .with_context(|| {
-                format!("the publication was not confirmed within {PUBLICATION_TIMEOUT:?}")
-            })?
-        })
     }
 
     /// Returns the sample's time.

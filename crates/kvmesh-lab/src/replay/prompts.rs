@@ -7,7 +7,7 @@ use anyhow::Context;
 use tokio::time::timeout;
 
 use super::{Phase, Task};
-use crate::cluster::ChatRequest;
+use crate::cluster::{ChatRequest, StatedTemplate};
 use crate::evidence::{PromptEvidence, PromptOutcome};
 use crate::workload::{PromptEvent, WorkloadEvent};
 
@@ -15,6 +15,24 @@ use crate::workload::{PromptEvent, WorkloadEvent};
 const PROMPT_TIMEOUT: Duration = Duration::from_secs(1800);
 
 impl<'a> Phase<'a> {
+    /// The request for `prompt`, without the earlier turns of its conversation.
+    fn create_request(self, prompt: &PromptEvent) -> ChatRequest {
+        let template_name = prompt.template_name.clone();
+        let mut request = ChatRequest {
+            template_name: template_name.filter(|name| self.is_template_confirmed(name)),
+            system_text: prompt.system_text.clone(),
+            shared_prefix_bytes: 0,
+            turns: vec![prompt.user_text.clone()],
+            max_tokens: prompt.max_tokens,
+        };
+        if request.template_name.is_some() {
+            request.system_text = prompt.system_text[prompt.instruction_bytes..].into();
+        } else if prompt.is_marked || self.cluster.selects_templates() {
+            request.shared_prefix_bytes = prompt.instruction_bytes;
+        }
+        request
+    }
+
     pub(super) fn start_prompt(
         self,
         event: &'a WorkloadEvent,
@@ -37,18 +55,11 @@ impl<'a> Phase<'a> {
                     .or_default()
                     .clone()
             });
+        let mut request = self.create_request(prompt);
         Box::pin(async move {
             let mut earlier_turns = conversation.lock().await;
-            let request = ChatRequest {
-                system_text: prompt.system_text.clone(),
-                shared_prefix_bytes: if prompt.is_marked {
-                    prompt.instruction_bytes
-                } else {
-                    0
-                },
-                turns: [&earlier_turns[..], std::slice::from_ref(&prompt.user_text)].concat(),
-                max_tokens: prompt.max_tokens,
-            };
+            request.turns.splice(..0, earlier_turns.iter().cloned());
+            let mut template = StatedTemplate::default();
             let mut sent_s = event.at_s;
             let response = async {
                 drop(fault_lock.lock().await);
@@ -66,6 +77,7 @@ impl<'a> Phase<'a> {
                 result = response => match result {
                     Ok(answer) => {
                         earlier_turns.extend([prompt.user_text.clone(), answer.text.clone()]);
+                        template = answer.template;
                         PromptOutcome::Answered {
                             text: answer.text,
                             ttft_s: self.convert_time(answer.first_token_time) - event.at_s,
@@ -90,6 +102,7 @@ impl<'a> Phase<'a> {
                     finished_s: self.get_time_s(),
                     variant,
                     request,
+                    template,
                     outcome,
                 });
             Ok(())

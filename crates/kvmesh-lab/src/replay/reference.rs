@@ -7,67 +7,118 @@ use futures::future::try_join_all;
 use kvmesh_engine::stand_in::{StandInConfig, load_model};
 use kvmesh_engine::{Model, generate_uncached};
 
-use crate::evidence::{PromptEvidence, PromptOutcome};
+use crate::cluster::{ChatRequest, ModelVariant};
+use crate::evidence::{Evidence, PromptEvidence, PromptOutcome};
 use crate::real_model::RealModel;
 
-/// Sets `is_identical` of every answered prompt.
-pub async fn compare_answers(prompts: &mut [PromptEvidence]) -> Result<()> {
+/// An answer, and the request without a template that must have the same one.
+struct Comparison<'a> {
+    line: usize,
+    variant: ModelVariant,
+    request: ChatRequest,
+    text: &'a str,
+    is_identical: &'a mut bool,
+}
+
+/// Sets `is_identical` of every answered prompt. It stays false if the response states no
+/// existing version of the selected template.
+pub async fn compare_answers(evidence: &mut Evidence) -> Result<()> {
+    let requests: Vec<_> = evidence
+        .prompts
+        .iter()
+        .map(|prompt| expand_template(evidence, prompt))
+        .collect();
+    let mut comparisons = Vec::new();
+    for (prompt, request) in evidence.prompts.iter_mut().zip(requests) {
+        if let PromptOutcome::Answered {
+            text, is_identical, ..
+        } = &mut prompt.outcome
+            && let Some(request) = request
+        {
+            comparisons.push(Comparison {
+                line: prompt.line,
+                variant: prompt.variant,
+                request,
+                text,
+                is_identical,
+            });
+        }
+    }
+    match &evidence.real_model {
+        Some(model) => {
+            // The nodes have ended, so the memory of as many engines is free.
+            let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+            let engine_count = core_count.min(evidence.node_ids.len());
+            compare_real_answers(model, &mut comparisons, engine_count).await
+        }
+        None => compare_stand_in_answers(&mut comparisons).await,
+    }
+}
+
+/// Inserts the version that the response states, as docs/clients.md specifies it.
+fn expand_template(evidence: &Evidence, prompt: &PromptEvidence) -> Option<ChatRequest> {
+    let mut request = prompt.request.clone();
+    if request.template_name.take().is_some() {
+        let template_text = &evidence.get_stated_version(prompt)?.text;
+        request.system_text = match &*request.system_text {
+            "" => template_text.clone(),
+            own_text => format!("{template_text}\n{own_text}").into(),
+        };
+    }
+    Some(request)
+}
+
+async fn compare_stand_in_answers(comparisons: &mut [Comparison<'_>]) -> Result<()> {
     let mut models = BTreeMap::new();
-    for prompt in prompts {
-        let model = models.entry(prompt.variant).or_insert_with(|| {
+    for comparison in comparisons {
+        let model = models.entry(comparison.variant).or_insert_with(|| {
             load_model(StandInConfig {
                 is_compact: true,
-                ..prompt.variant.to_stand_in_config().without_delay()
+                ..comparison.variant.to_stand_in_config().without_delay()
             })
         });
-        compare_answer(model, prompt).await?;
+        compare_answer(model, comparison).await?;
     }
     Ok(())
 }
 
-/// Like [`compare_answers`] for `real_model`, with up to `engine_count` engines at once.
-pub async fn compare_real_answers(
+/// Uses up to `engine_count` engines at once.
+async fn compare_real_answers(
     real_model: &RealModel,
-    prompts: &mut [PromptEvidence],
+    comparisons: &mut [Comparison<'_>],
     engine_count: usize,
 ) -> Result<()> {
-    let share_length = prompts.len().div_ceil(engine_count).max(1);
-    let compare_share = async |share: &mut [PromptEvidence]| {
+    let share_length = comparisons.len().div_ceil(engine_count).max(1);
+    let compare_share = async |share: &mut [Comparison]| {
         let config = real_model.config.clone();
         let load_model = move || kvmesh::load_model(&config);
         let mut model = tokio::task::spawn_blocking(load_model).await??;
-        for prompt in share {
-            compare_answer(&mut model, prompt).await?;
+        for comparison in share {
+            compare_answer(&mut model, comparison).await?;
         }
         anyhow::Ok(())
     };
-    try_join_all(prompts.chunks_mut(share_length).map(compare_share)).await?;
+    try_join_all(comparisons.chunks_mut(share_length).map(compare_share)).await?;
     Ok(())
 }
 
-/// Sets `is_identical` if `prompt` was answered.
-async fn compare_answer(model: &mut Model, prompt: &mut PromptEvidence) -> Result<()> {
-    if let PromptOutcome::Answered {
-        text, is_identical, ..
-    } = &mut prompt.outcome
-    {
-        let (request, line) = (&prompt.request, prompt.line);
-        let expected = generate_uncached(model, &request.to_prompt(), request.max_tokens)
-            .await
-            .with_context(|| format!("cannot compute the reference answer of line {line}"))?;
-        *is_identical = *text == expected;
-    }
+async fn compare_answer(model: &mut Model, comparison: &mut Comparison<'_>) -> Result<()> {
+    let Comparison { line, request, .. } = &*comparison;
+    let expected = generate_uncached(model, &request.to_prompt(), request.max_tokens)
+        .await
+        .with_context(|| format!("cannot compute the reference answer of line {line}"))?;
+    *comparison.is_identical = comparison.text == expected;
     Ok(())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::cluster::{ChatRequest, ModelVariant};
 
     #[tokio::test(start_paused = true)]
     async fn answer_is_identical_only_for_its_own_prompt_and_model() {
         let create_request = |system_text: &str| ChatRequest {
+            template_name: None,
             system_text: system_text.into(),
             shared_prefix_bytes: 0,
             turns: vec!["hello".into()],
@@ -83,31 +134,35 @@ mod tests {
             ("be brief", 1, 0),
             ("be brief", 0, 1),
         ];
-        let mut prompts =
-            cases.map(
-                |(system_text, model_version, tokenizer_version)| PromptEvidence {
-                    line: 1,
-                    node: 0,
-                    tag: None,
-                    is_measured: true,
-                    at_s: 0.0,
-                    sent_s: 0.0,
-                    finished_s: 1.0,
-                    variant: ModelVariant {
-                        model_version,
-                        tokenizer_version,
-                    },
-                    request: create_request(system_text),
-                    outcome: PromptOutcome::Answered {
-                        text: text.clone(),
-                        ttft_s: 0.5,
-                        sources: Default::default(),
-                        is_identical: false,
-                    },
+        let prompts = cases.map(
+            |(system_text, model_version, tokenizer_version)| PromptEvidence {
+                line: 1,
+                node: 0,
+                tag: None,
+                is_measured: true,
+                at_s: 0.0,
+                sent_s: 0.0,
+                finished_s: 1.0,
+                variant: ModelVariant {
+                    model_version,
+                    tokenizer_version,
                 },
-            );
-        compare_answers(&mut prompts).await.unwrap();
-        let results = prompts.map(|prompt| {
+                request: create_request(system_text),
+                template: Default::default(),
+                outcome: PromptOutcome::Answered {
+                    text: text.clone(),
+                    ttft_s: 0.5,
+                    sources: Default::default(),
+                    is_identical: false,
+                },
+            },
+        );
+        let mut evidence = Evidence {
+            prompts: prompts.into(),
+            ..Evidence::default()
+        };
+        compare_answers(&mut evidence).await.unwrap();
+        let results = evidence.prompts.iter().map(|prompt| {
             matches!(
                 prompt.outcome,
                 PromptOutcome::Answered {
@@ -116,6 +171,6 @@ mod tests {
                 }
             )
         });
-        assert_eq!(results, [true, false, false, false]);
+        assert_eq!(results.collect::<Vec<_>>(), [true, false, false, false]);
     }
 }

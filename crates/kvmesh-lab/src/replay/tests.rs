@@ -8,7 +8,7 @@ use crate::cluster::{Answer, ChatRequest};
 use crate::evidence::PromptOutcome;
 use crate::links::TrafficCounters;
 use crate::policy::LabPolicy;
-use crate::workload::{FaultAction, LinkFault, parse_workload};
+use crate::workload::{FaultAction, LinkFault, Publication, parse_workload};
 
 /// A node that reports one event as soon as it starts, but is ready only 5 s later.
 #[derive(Default)]
@@ -23,6 +23,7 @@ impl Cluster for SlowStartCluster {
             text: "wrong".into(),
             first_token_time: Instant::now(),
             sources: Default::default(),
+            template: Default::default(),
         })
     }
 

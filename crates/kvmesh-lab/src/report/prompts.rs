@@ -61,6 +61,10 @@ pub(super) fn format_prompt(prompt: &PromptEvidence) -> Value {
         "at_s": prompt.at_s,
         "tag": prompt.tag,
     });
+    if let Some(name) = &prompt.request.template_name {
+        row["template"] = name.as_str().into();
+        row["template_version"] = prompt.template.template_version.into();
+    }
     if let PromptOutcome::Failed { cause } = &prompt.outcome {
         row["cause"] = cause.as_str().into();
     }

@@ -28,6 +28,7 @@ use tokio::time::Instant;
 use crate::baselines::Baseline;
 use crate::cluster::{
     Answer, ChatRequest, Cluster, ClusterSettings, ModelVariant, QUEUE_CAPACITY, ServicePackets,
+    StatedTemplate,
 };
 use crate::links::{
     CONTROL_CLASS, TrafficCounters, convert_counters, convert_fault, create_link_config,
@@ -246,6 +247,7 @@ impl SimulatedCluster {
 impl Cluster for SimulatedCluster {
     async fn send_prompt(&self, node: usize, request: &ChatRequest) -> Result<Answer> {
         let running_node = self.get_node(node)?;
+        let model_name = request.template_name.clone();
         let request = CompletionRequest {
             prompt: request.to_prompt(),
             shared_prefix_bytes: request.shared_prefix_bytes,
@@ -253,9 +255,12 @@ impl Cluster for SimulatedCluster {
             max_tokens: Some(request.max_tokens),
             is_streamed: true,
         };
-        let mut completion = self
-            .run_on_node(node, async move { Ok(running_node.submit(request)?) })
-            .await?;
+        let submit = async move {
+            Ok(running_node
+                .submit_to_model(model_name.as_deref(), request)
+                .await?)
+        };
+        let (model, mut completion) = self.run_on_node(node, submit).await?;
         let (mut text, mut first_token_time, mut sources) =
             (Vec::new(), None, TokenSources::default());
         loop {
@@ -274,6 +279,9 @@ impl Cluster for SimulatedCluster {
             text: String::from_utf8(text)?,
             first_token_time: first_token_time.context("the answer has no tokens")?,
             sources,
+            template: StatedTemplate {
+                template_version: model.template_version,
+            },
         })
     }
 

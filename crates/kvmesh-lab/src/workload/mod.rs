@@ -86,6 +86,8 @@ pub struct PromptEvent {
     pub instruction_bytes: usize,
     /// False if the instructions are empty or equal a text that is published at that time.
     pub is_marked: bool,
+    /// The template whose latest publication has the text of the instructions.
+    pub template_name: Option<String>,
     pub user_text: String,
     pub max_tokens: usize,
     pub conversation: Option<String>,

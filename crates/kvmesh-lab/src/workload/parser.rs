@@ -185,10 +185,11 @@ impl Parser {
         check_range("max_tokens", record.max_tokens, 1, CONTEXT_TOKENS)?;
         let mut system_text = self.concatenate_texts(&record.instructions)?;
         let instruction_bytes = system_text.len();
-        let is_published = self
+        let template_name = self
             .published_texts
-            .values()
-            .any(|text| **text == system_text);
+            .iter()
+            .find(|(_, text)| ***text == system_text)
+            .map(|(name, _)| name.clone());
         system_text += &self.generate_text(&format!("private:{node}"), record.private_tokens);
         let token_count = system_text.len() / TOKEN_BYTES + record.user_tokens + record.max_tokens;
         check_range(
@@ -201,7 +202,8 @@ impl Parser {
             node,
             system_text: self.intern_text(system_text),
             instruction_bytes,
-            is_marked: instruction_bytes > 0 && !is_published,
+            is_marked: instruction_bytes > 0 && template_name.is_none(),
+            template_name,
             user_text: self.generate_text(&format!("user:{line}"), record.user_tokens),
             max_tokens: record.max_tokens,
             conversation: record.conversation,

@@ -231,3 +231,17 @@ fn large_mesh_with_path_discovery_recovers_from_a_power_cut() {
         .arg(directory.path());
     assert_exit_code(&command.output().unwrap(), 0);
 }
+
+#[test]
+fn prompts_select_confirmed_templates_and_are_compared_with_the_stated_version() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/edit.jsonl");
+    let output = replay_workload("simulate", path.as_ref(), "default", directory.path());
+    assert_exit_code(&output, 0);
+    let versions: Vec<_> = read_text(directory.path(), "prompts.jsonl")
+        .lines()
+        .map(|line| serde_json::from_str::<Value>(line).unwrap()["template_version"].as_u64())
+        .collect();
+    // Before the edit, during it, after it, with the replaced text, cut off, and reconnected.
+    assert_eq!(versions, [Some(1), None, Some(2), None, Some(1), Some(2)]);
+}

@@ -1,0 +1,81 @@
+//! `HOLDER` publishes version 1 before the run and edits it. `REQUESTER` selects it at 100 s.
+
+use super::*;
+use crate::evidence::TemplateVersion;
+
+fn create_fixture(edit_s: f64, stated_version: Option<u64>) -> Fixture {
+    let mut fixture = Fixture::new();
+    let versions = [-1000.0, edit_s].map(|time_s| TemplateVersion {
+        node: HOLDER,
+        text: MARKED_TEXT.into(),
+        submitted_s: time_s - 1.0,
+        confirmed_s: time_s,
+    });
+    fixture
+        .evidence
+        .template_versions
+        .insert("house".into(), versions.into());
+    let prompt = &mut fixture.evidence.prompts[0];
+    prompt.request.template_name = Some("house".into());
+    prompt.template.template_version = stated_version;
+    fixture
+}
+
+#[test]
+fn a_version_must_have_been_published_before_the_first_token() {
+    create_fixture(102.0, Some(2)).assert_violations(&[]);
+    for version in [None, Some(0), Some(2), Some(3)] {
+        create_fixture(105.0, version).assert_violations(&[WrongAnswer]);
+    }
+}
+
+#[test]
+fn a_replaced_version_is_allowed_for_a_minute_of_connection() {
+    create_fixture(41.0, Some(1)).assert_violations(&[]);
+    let mut fixture = create_fixture(39.0, Some(1));
+    fixture.assert_violations(&[WrongAnswer]);
+    fixture.add_fault(90.0, FaultAction::Link(LinkFault::Partition), &[REQUESTER]);
+    fixture.assert_violations(&[]);
+}
+
+#[test]
+fn a_restarted_node_must_have_the_edits_from_before_its_start() {
+    for (edit_s, expected) in [(80.0, &[WrongAnswer][..]), (95.0, &[])] {
+        let mut fixture = create_fixture(edit_s, Some(1));
+        fixture.add_fault(70.0, FaultAction::Kill, &[REQUESTER]);
+        fixture.add_fault(90.0, FaultAction::Start, &[REQUESTER]);
+        fixture.assert_violations(expected);
+    }
+}
+
+#[test]
+fn a_running_node_never_returns_to_an_earlier_version() {
+    let mut fixture = create_fixture(90.0, Some(2));
+    let mut later_prompt = fixture.evidence.prompts[0].clone();
+    later_prompt.line += 1;
+    later_prompt.at_s = 120.0;
+    later_prompt.sent_s = 120.0;
+    later_prompt.finished_s = 130.0;
+    fixture.evidence.prompts.push(later_prompt);
+    fixture.assert_violations(&[]);
+    fixture.evidence.prompts[1].template.template_version = Some(1);
+    fixture.assert_violations(&[WrongAnswer]);
+}
+
+#[test]
+fn only_a_recent_start_excuses_a_wait_for_the_template() {
+    for (start_s, ttft_s, expected) in [
+        (90.0, 60.0, &[][..]),
+        (90.0, 80.0, &[Unanswered]),
+        (5.0, 60.0, &[Unanswered]),
+    ] {
+        let mut fixture = create_fixture(-900.0, Some(2));
+        fixture.evidence.prompts[0].outcome = create_answer(ttft_s, true);
+        fixture.evidence.prompts[0].finished_s = 100.0 + ttft_s;
+        fixture.evidence.traces[HOLDER]
+            .retain(|event| !matches!(event.value, Event::LookupReceived { .. }));
+        fixture.add_fault(start_s - 1.0, FaultAction::Kill, &[REQUESTER]);
+        fixture.add_fault(start_s, FaultAction::Start, &[REQUESTER]);
+        fixture.assert_violations(expected);
+    }
+}

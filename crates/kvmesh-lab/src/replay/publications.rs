@@ -1,0 +1,73 @@
+//! Publishes a workload's templates, and records their versions.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::time::timeout;
+
+use super::{Phase, Task};
+use crate::evidence::TemplateVersion;
+use crate::workload::Publication;
+
+const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(600);
+
+impl<'a> Phase<'a> {
+    /// The edits of one template run one after another, so that their versions count from 1.
+    pub(super) fn start_publication(self, publication: &'a Publication) -> Task<'a> {
+        let Publication { node, name, text } = publication;
+        let mut evidence = self.replay.evidence.borrow_mut();
+        evidence
+            .publications
+            .push(self.add_timestamp(publication.clone()));
+        let fault_lock = self.replay.nodes.borrow()[*node].fault_lock.clone();
+        let publish = async move {
+            drop(fault_lock.lock().await);
+            timeout(
+                PUBLICATION_TIMEOUT,
+                self.cluster.publish_template(publication),
+            )
+            .await
+            .with_context(|| {
+                format!("the publication was not confirmed within {PUBLICATION_TIMEOUT:?}")
+            })?
+        };
+        if !self.cluster.selects_templates() {
+            return Box::pin(publish);
+        }
+        let versions = evidence.template_versions.entry(name.clone()).or_default();
+        let index = versions.len();
+        versions.push(TemplateVersion {
+            node: *node,
+            text: text.clone(),
+            submitted_s: f64::INFINITY,
+            confirmed_s: f64::INFINITY,
+        });
+        let mut locks = self.replay.publication_locks.borrow_mut();
+        let lock = locks.entry(name.clone()).or_default().clone();
+        let record_time = move |select_field: fn(&mut TemplateVersion) -> &mut f64| {
+            let mut evidence = self.replay.evidence.borrow_mut();
+            let versions = evidence
+                .template_versions
+                .get_mut(name)
+                .expect("it was inserted");
+            *select_field(&mut versions[index]) = self.get_time_s();
+        };
+        Box::pin(async move {
+            let _guard = lock.lock().await;
+            record_time(|version| &mut version.submitted_s);
+            publish.await?;
+            record_time(|version| &mut version.confirmed_s);
+            Ok(())
+        })
+    }
+
+    /// Whether the latest publication of the template `name` has been confirmed.
+    pub(super) fn is_template_confirmed(self, name: &str) -> bool {
+        let evidence = self.replay.evidence.borrow();
+        let latest = evidence
+            .template_versions
+            .get(name)
+            .and_then(|versions| versions.last());
+        latest.is_some_and(|version| version.confirmed_s.is_finite())
+    }
+}
