@@ -1,6 +1,5 @@
 //! What the replay needs from a set of nodes, whether they are processes or simulated.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -178,9 +177,6 @@ pub struct StatedTemplate {
     pub template_version: Option<u64>,
 }
 
-/// Cumulative control packets by the name of a datagram service, and under `streams` and `other`.
-pub type ServicePackets = BTreeMap<String, u64>;
-
 /// A running set of enrolled nodes behind the link model. Times are `tokio::time`'s, which is
 /// virtual in the simulator. Calls overlap, on one thread.
 #[async_trait(?Send)]
@@ -215,16 +211,6 @@ pub trait Cluster {
     fn get_disk(&self, node: usize) -> Arc<dyn Disk>;
 
     fn get_traffic(&self) -> TrafficCounters;
-
-    /// A part of `get_traffic` that is sampled often.
-    fn count_control_packets(&self) -> u64 {
-        self.get_traffic().control_packets
-    }
-
-    /// `None` for processes, of which the emulator sees only encrypted packets.
-    fn count_service_packets(&self) -> Option<ServicePackets> {
-        None
-    }
 
     /// Returns, in order, the node's events since the previous call, across restarts.
     fn take_trace_events(&self, node: usize) -> Result<Vec<(Instant, Event)>>;

@@ -12,8 +12,8 @@ use kvmesh_core::trace::Event;
 use kvmesh_node::TokenSources;
 use serde::Serialize;
 
-use crate::cluster::{ChatRequest, ModelVariant, ServicePackets, StatedTemplate};
-use crate::links::TrafficCounters;
+use crate::cluster::{ChatRequest, ModelVariant, StatedTemplate};
+use crate::links::{MessageTypes, TrafficCounters};
 use crate::real_model::RealModel;
 use crate::workload::{Fault, Publication};
 
@@ -55,8 +55,8 @@ pub struct Evidence {
     /// From the first event to `end_s`, each with the time of its end. Silent intervals are omitted.
     pub control_intervals: Vec<Timed<ControlInterval>>,
     /// From the first event to the end of the history.
-    pub history_service_packets: Option<ServicePackets>,
-    pub measured_service_packets: Option<ServicePackets>,
+    pub history_message_types: MessageTypes,
+    pub measured_message_types: MessageTypes,
     /// When the last prompt had finished, or the scenario's `duration_s` if that is later.
     pub end_s: f64,
 }
@@ -114,11 +114,18 @@ pub struct Timed<T> {
     pub value: T,
 }
 
+/// The length of the periods among which reports find the busiest.
+pub const CONTROL_WINDOW_S: f64 = 300.0;
+/// Keeps an interval in a window despite rounding errors and a real timer's delays.
+pub const CONTROL_WINDOW_TOLERANCE_S: f64 = 0.5;
+
 /// The control traffic of a few seconds.
 #[derive(Clone, Debug)]
 pub struct ControlInterval {
     pub duration_s: f64,
     pub packet_count: u64,
+    /// The longest time for which any one radio waited for control frames in the last five minutes.
+    pub window_airtime_s: f64,
 }
 
 #[derive(Clone, Debug)]

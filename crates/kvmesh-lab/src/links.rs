@@ -1,12 +1,14 @@
 //! Conversions between the lab's types and the link model's, for the relay and the simulator.
 
-use kvmesh_net::transport::{TrafficClass, classify_packet};
+use std::collections::BTreeMap;
+
+use kvmesh_net::transport::{TrafficClass, classify_packet, describe_packet_label};
 use kvmesh_sim::{Counters, HwmpConfig, LinkConfig};
 use serde::{Deserialize, Serialize};
 
 use crate::workload::{LinkFault, Scenario};
 
-pub(crate) const CONTROL_CLASS: usize = 0;
+const CONTROL_CLASS: usize = 0;
 const BLOCK_CLASS: usize = 1;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, clap::ValueEnum)]
@@ -47,6 +49,18 @@ pub struct TrafficCounters {
     pub airtime_s: f64,
     /// By node index.
     pub nodes: Vec<NodeTraffic>,
+    pub message_types: MessageTypes,
+}
+
+/// Control traffic by the name of a datagram service, and under `streams` and `other`. It is all
+/// `other` for processes, of which the emulator sees only encrypted packets.
+pub type MessageTypes = BTreeMap<String, MessageTraffic>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct MessageTraffic {
+    pub packets: u64,
+    /// Summed over all hops.
+    pub airtime_s: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
@@ -97,7 +111,19 @@ pub(crate) fn convert_counters(counters: &Counters) -> TrafficCounters {
         sent_bytes: node.sent.iter().map(|volume| volume.bytes).sum(),
         control_airtime_s: node.airtime_around[CONTROL_CLASS].as_secs_f64(),
     });
+    let mut message_types = MessageTypes::new();
+    for (label, classes) in (0..=u8::MAX).zip(&counters.labels) {
+        let control = classes[CONTROL_CLASS];
+        if control.packets > 0 {
+            let traffic = message_types
+                .entry(describe_packet_label(label))
+                .or_default();
+            traffic.packets += control.packets;
+            traffic.airtime_s += control.airtime.as_secs_f64();
+        }
+    }
     TrafficCounters {
+        message_types,
         control_packets: counters.sent[CONTROL_CLASS].packets,
         control_bytes: counters.sent[CONTROL_CLASS].bytes,
         block_packets: counters.sent[BLOCK_CLASS].packets,

@@ -22,6 +22,9 @@ pub trait Socket: Send + Sync {
         Some(self.local_address().ip())
     }
 
+    /// Tells a simulator's counters the message type of the next packet, which is encrypted.
+    fn label_next_packet(&self, _label: u8) {}
+
     /// Sends without blocking. A datagram that cannot be sent is lost, like any other.
     fn send(&self, destination: SocketAddr, payload: Bytes);
 

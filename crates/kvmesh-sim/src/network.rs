@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use tokio::time::Instant;
 use crate::address::{DEFAULT_PORT, get_node_ip};
 use crate::disk::SimDisk;
 use crate::heap::allocate_for;
-use crate::link::{Counters, HwmpConfig, LinkConfig, LinkFault, LinkModel, Packet};
+use crate::link::{Counters, HwmpConfig, LinkConfig, LinkFault, LinkModel, NO_LABEL, Packet};
 use crate::process::Process;
 use crate::trace::{Trace, TracedEvent};
 
@@ -194,6 +195,7 @@ impl SimNetwork {
             network: self.clone(),
             node,
             process: process.clone(),
+            next_label: NO_LABEL.into(),
         });
         let (spawner, device) = (Arc::new(process), Arc::new(state.hosts[node].disk.clone()));
         Platform {
@@ -299,11 +301,6 @@ impl SimNetwork {
         self.state.lock().model.get_counters()
     }
 
-    /// A part of `get_counters` that takes constant time.
-    pub fn count_sent_packets(&self, class: usize) -> u64 {
-        self.state.lock().model.get_sent_volume(class).packets
-    }
-
     /// Returns the traffic since the previous call.
     pub fn take_counters(&self) -> Counters {
         self.access_model(LinkModel::take_counters)
@@ -352,11 +349,16 @@ struct NodeHandle {
     network: SimNetwork,
     node: usize,
     process: Process,
+    next_label: AtomicU8,
 }
 
 impl Socket for NodeHandle {
     fn local_address(&self) -> SocketAddr {
         (get_node_ip(self.node), self.network.state.lock().port).into()
+    }
+
+    fn label_next_packet(&self, label: u8) {
+        self.next_label.store(label, Ordering::Relaxed);
     }
 
     fn send(&self, destination: SocketAddr, payload: Bytes) {
@@ -366,6 +368,7 @@ impl Socket for NodeHandle {
         let now = self.network.get_elapsed_time();
         let mut state = self.network.state.lock();
         let class = (state.classify_packet)(&payload);
+        let label = self.next_label.swap(NO_LABEL, Ordering::Relaxed);
         allocate_for(None, || {
             if let Some(lookup_id) = get_current_lookup()
                 && (state.lookup_contacts).insert((self.node, lookup_id, destination.ip()))
@@ -379,7 +382,7 @@ impl Socket for NodeHandle {
             state.model.advance_to(now);
             state
                 .model
-                .send_packet(self.node, destination.ip(), class, payload);
+                .send_labeled_packet(self.node, destination.ip(), class, label, payload);
             // Delivers a packet that the node sent to itself, and those that have just arrived.
             state.advance_to(now);
         });

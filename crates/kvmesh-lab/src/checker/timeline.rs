@@ -1,7 +1,7 @@
 //! When each node was up, and which nodes could reach each other, according to the injected faults.
 
+use std::cell::LazyCell;
 use std::ops::Range;
-use std::time::Duration;
 
 use kvmesh_sim::LinkModel;
 
@@ -15,8 +15,6 @@ use crate::workload::{FaultAction, LinkFault, Scenario, Topology};
 const MAX_CONNECTED_LOSS: f64 = 0.95;
 /// Slower links count as disconnected: a full queue of 64 frames then takes over 7 s to drain.
 const MIN_CONNECTED_MBPS: f64 = 0.1;
-/// Longer than the link model's routes take to adapt.
-const ROUTE_CONVERGENCE_TIME: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Default)]
 struct NodeTimeline {
@@ -67,6 +65,7 @@ impl Timeline {
         let mut routing_partitions = Partitions::default();
         let mut failed_relays = Vec::new();
         let mut power_cuts = Intervals::default();
+        let link_model = LazyCell::new(|| LinkModel::new(&create_link_config(scenario)));
         for Timed { time_s, value } in &evidence.faults {
             match value.action {
                 FaultAction::Link(LinkFault::Partition) => {
@@ -85,7 +84,9 @@ impl Timeline {
             let new_failed_relays: Vec<_> = (0..nodes.len()).filter(is_failed).collect();
             if new_failed_relays != failed_relays {
                 failed_relays = new_failed_relays;
-                routing_partitions.replace(*time_s, find_components(scenario, &failed_relays));
+                let is_routed = !failed_relays.is_empty() && scenario.topology != Topology::Flat;
+                let components = is_routed.then(|| link_model.label_components(&failed_relays));
+                routing_partitions.replace(*time_s, components);
             }
         }
         for revocation in &evidence.revocations {
@@ -174,29 +175,6 @@ impl Timeline {
             .cloned()
             .collect()
     }
-}
-
-/// Labels the nodes that can reach each other without `failed_relays`. `None` if all can.
-fn find_components(scenario: &Scenario, failed_relays: &[usize]) -> Option<Vec<usize>> {
-    if failed_relays.is_empty() || scenario.topology == Topology::Flat {
-        return None;
-    }
-    let mut model = LinkModel::new(&create_link_config(scenario));
-    model.apply_fault(&kvmesh_sim::LinkFault::PowerOff(failed_relays.to_vec()));
-    model.advance_to(ROUTE_CONVERGENCE_TIME);
-    let mut representatives = Vec::new();
-    let label_node = |node| {
-        if failed_relays.contains(&node) {
-            return node;
-        }
-        let mut candidates = representatives.iter().copied();
-        (candidates.find(|&other| model.compute_path_airtime(node, other).is_some()))
-            .unwrap_or_else(|| {
-                representatives.push(node);
-                node
-            })
-    };
-    Some((0..scenario.node_count).map(label_node).collect())
 }
 
 impl NodeTimeline {

@@ -394,10 +394,6 @@ impl Cluster for FaultyCluster<'_> {
         self.inner.get_traffic()
     }
 
-    fn count_control_packets(&self) -> u64 {
-        self.inner.count_control_packets()
-    }
-
     fn take_trace_events(&self, node: usize) -> Result<Vec<(Instant, Event)>> {
         self.inner.take_trace_events(node)
     }

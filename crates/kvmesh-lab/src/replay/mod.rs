@@ -56,6 +56,7 @@ pub struct Replay<'a> {
     conversations: RefCell<BTreeMap<String, Arc<Mutex<Vec<String>>>>>,
     /// By template name. A publication holds the lock until it is confirmed.
     publication_locks: RefCell<BTreeMap<String, Arc<Mutex<()>>>>,
+    airtime_window: RefCell<control_traffic::AirtimeWindow>,
     evidence: RefCell<Evidence>,
 }
 
@@ -75,6 +76,7 @@ impl<'a> Replay<'a> {
             nodes: RefCell::new(node_indexes.map(|_| NodeState::default()).collect()),
             conversations: RefCell::default(),
             publication_locks: RefCell::default(),
+            airtime_window: RefCell::default(),
             evidence: RefCell::new(evidence),
         }
     }
@@ -93,14 +95,14 @@ impl<'a> Replay<'a> {
             cluster,
             Instant::now() + Duration::from_secs_f64(span_s),
         );
-        let (result, service_packets) = phase
+        let (result, message_types) = phase
             .record_control_traffic(phase.replay_events(history, 0.0))
             .await;
         result?;
         phase.collect_traces()?;
         let mut evidence = self.evidence.borrow_mut();
         evidence.history_traffic = cluster.get_traffic();
-        evidence.history_service_packets = service_packets;
+        evidence.history_message_types = message_types;
         evidence.shift_times(-phase.get_time_s());
         Ok(())
     }
@@ -147,9 +149,9 @@ impl<'a> Replay<'a> {
         tokio::select! {
             biased;
             () = sample_periodically => {}
-            (result, service_packets) = phase.record_control_traffic(replay_events) => {
+            (result, message_types) = phase.record_control_traffic(replay_events) => {
                 result?;
-                self.evidence.borrow_mut().measured_service_packets = service_packets;
+                self.evidence.borrow_mut().measured_message_types = message_types;
             }
         }
         self.evidence.borrow_mut().end_s = phase.sample_traffic();

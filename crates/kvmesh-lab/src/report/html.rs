@@ -1,11 +1,13 @@
 //! `report.html`: one page without scripts or external assets.
 
+use std::collections::BTreeMap;
+
 use super::chart::render_chart;
 use super::control_traffic::{ControlTraffic, iterate_window_rates};
 use super::prompts::{iterate_measured_prompts, sort_ttfts};
 use super::{MeshRates, NodeLoad, Report};
 use crate::checker::count_promise_cases;
-use crate::evidence::Evidence;
+use crate::evidence::{CONTROL_WINDOW_S, Evidence};
 
 const STYLE: &str = "\
 :root{color-scheme:light dark}\
@@ -153,19 +155,43 @@ fn render_load(nodes: &[NodeLoad]) -> String {
 }
 
 fn render_control_traffic(traffic: &ControlTraffic, evidence: &Evidence) -> String {
-    let rows = (traffic.history_control_packets.iter().flatten()).map(|(name, history_count)| {
-        let measured_count =
-            (traffic.measured_control_packets.as_ref()).and_then(|counts| counts.get(name));
-        let measured_text = measured_count.map_or("not counted".into(), u64::to_string);
-        vec![name.clone(), history_count.to_string(), measured_text]
-    });
+    let rows = traffic
+        .measured_control_packets
+        .iter()
+        .map(|(name, measured_count)| {
+            let format_airtime = |airtimes_s: &BTreeMap<String, f64>| {
+                format!("{:.1}", airtimes_s.get(name).unwrap_or(&0.0))
+            };
+            vec![
+                name.clone(),
+                traffic
+                    .history_control_packets
+                    .get(name)
+                    .unwrap_or(&0)
+                    .to_string(),
+                format_airtime(&traffic.history_control_airtime_s),
+                measured_count.to_string(),
+                format_airtime(&traffic.measured_control_airtime_s),
+            ]
+        });
     render_table(
         &[
-            "Service",
+            "Message type",
             "Packets in the history",
-            "In the measured period",
+            "Their airtime (s)",
+            "Measured packets",
+            "Their airtime (s)",
         ],
         rows,
+    ) + &render_chart(
+        "Airtime of the last five minutes in the busiest collision domain (%)",
+        "Time, history included (s)",
+        evidence.control_intervals.iter().map(|interval| {
+            (
+                interval.time_s - evidence.control_intervals[0].time_s,
+                100.0 * interval.value.window_airtime_s / CONTROL_WINDOW_S,
+            )
+        }),
     ) + &render_chart(
         "Mean of the last five minutes (packets/s)",
         "Time, history included (s)",

@@ -121,7 +121,7 @@ impl Report {
             prompts: sum_prompts_by_tag(evidence),
             mesh: MeshTraffic {
                 rates: MeshRates::new(&first.value, &last.value, last.time_s - first.time_s),
-                control: ControlTraffic::new(evidence),
+                control: ControlTraffic::new(evidence, first, last),
             },
             history,
             node_peak_rss_mb: 0.0,
@@ -172,6 +172,11 @@ impl Report {
         lines.push(format!(
             "busiest five minutes: {:.1} control packets/s, until {:.0} s",
             self.mesh.control.max_control_packets_per_s, self.mesh.control.max_control_window_end_s,
+        ));
+        lines.push(format!(
+            "control airtime in the busiest collision domain: {:.1} %, and {:.1} % in the worst five minutes",
+            100.0 * self.mesh.control.busiest_domain_control_share,
+            100.0 * self.mesh.control.max_five_minute_control_share,
         ));
         let qualifier = if self.violations_are_expected {
             " (expected with this policy)"

@@ -6,7 +6,6 @@
 
 mod mesh_cache;
 mod progress;
-mod service_packets;
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -27,15 +26,12 @@ use tokio::time::Instant;
 
 use crate::baselines::Baseline;
 use crate::cluster::{
-    Answer, ChatRequest, Cluster, ClusterSettings, ModelVariant, QUEUE_CAPACITY, ServicePackets,
-    StatedTemplate,
+    Answer, ChatRequest, Cluster, ClusterSettings, ModelVariant, QUEUE_CAPACITY, StatedTemplate,
 };
 use crate::links::{
-    CONTROL_CLASS, TrafficCounters, convert_counters, convert_fault, create_link_config,
-    get_packet_class,
+    TrafficCounters, convert_counters, convert_fault, create_link_config, get_packet_class,
 };
 use crate::workload::{LinkFault, Publication};
-use service_packets::add_service_packets;
 
 /// Boxes are installed one after another.
 const INSTALLATION_INTERVAL: Duration = Duration::from_millis(250);
@@ -57,8 +53,6 @@ pub struct SimulatedCluster {
     epoch: Instant,
     /// By node index. `None` while a node is stopped or starting.
     nodes: RefCell<Vec<Option<Node>>>,
-    /// What the nodes sent before their last stop.
-    stopped_service_packets: RefCell<ServicePackets>,
     /// By node index: the events that were not taken yet.
     traces: RefCell<Vec<Vec<(Instant, Event)>>>,
     /// Those that were started during the history. `None` afterwards.
@@ -133,7 +127,6 @@ impl SimulatedCluster {
             network,
             epoch: Instant::now(),
             nodes: RefCell::new(vec![None; node_count]),
-            stopped_service_packets: RefCell::default(),
             traces: RefCell::new(vec![Vec::new(); node_count]),
             waiting_baselines: RefCell::new(Some(Vec::new())),
         }
@@ -200,12 +193,6 @@ impl SimulatedCluster {
         self.nodes.borrow()[node]
             .clone()
             .with_context(|| format!("node {node} is not running"))
-    }
-
-    fn replace_node(&self, index: usize, node: Option<Node>) {
-        if let Some(stopped) = std::mem::replace(&mut self.nodes.borrow_mut()[index], node) {
-            add_service_packets(&mut self.stopped_service_packets.borrow_mut(), &stopped);
-        }
     }
 
     /// Makes every running node write the state that it otherwise saves lazily.
@@ -301,7 +288,7 @@ impl Cluster for SimulatedCluster {
         } else {
             self.network.kill_node(node);
         }
-        self.replace_node(node, None);
+        self.nodes.borrow_mut()[node] = None;
         Ok(())
     }
 
@@ -360,7 +347,7 @@ impl Cluster for SimulatedCluster {
             .run_on_node(node, start)
             .await
             .with_context(|| format!("cannot start node {node}"))?;
-        self.replace_node(node, Some(running_node));
+        self.nodes.borrow_mut()[node] = Some(running_node);
         Ok(())
     }
 
@@ -383,22 +370,6 @@ impl Cluster for SimulatedCluster {
 
     fn get_traffic(&self) -> TrafficCounters {
         convert_counters(&self.network.get_counters())
-    }
-
-    fn count_control_packets(&self) -> u64 {
-        self.network.count_sent_packets(CONTROL_CLASS)
-    }
-
-    fn count_service_packets(&self) -> Option<ServicePackets> {
-        let mut totals = self.stopped_service_packets.borrow().clone();
-        for node in self.nodes.borrow().iter().flatten() {
-            add_service_packets(&mut totals, node);
-        }
-        let other_count = self
-            .count_control_packets()
-            .saturating_sub(totals.values().sum());
-        totals.insert("other".into(), other_count);
-        Some(totals)
     }
 
     fn take_trace_events(&self, node: usize) -> Result<Vec<(Instant, Event)>> {

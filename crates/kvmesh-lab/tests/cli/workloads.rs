@@ -233,6 +233,30 @@ fn large_mesh_with_path_discovery_recovers_from_a_power_cut() {
 }
 
 #[test]
+fn control_airtime_is_reported_for_the_busiest_domain_and_by_message_type() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/edit.jsonl");
+    replay_workload("simulate", path.as_ref(), "local-only", directory.path());
+    let report = read_json(&directory.path().join("report.json"));
+    let get_number = |name: &str| report["mesh"][name].as_f64().unwrap();
+    let airtimes_s = report["mesh"]["measured_control_airtime_s"]
+        .as_object()
+        .unwrap();
+    let total_s: f64 = airtimes_s.values().filter_map(Value::as_f64).sum();
+    let duration_s = report["measured_duration_s"].as_f64().unwrap();
+    // Without peers, no block is transferred.
+    assert!((total_s - get_number("airtime_s_per_s") * duration_s).abs() < 1e-6);
+    assert!(!airtimes_s.contains_key("summaries") && airtimes_s.contains_key("records"));
+    // In a row of eight, a radio in the middle waits for most frames, but not for all.
+    let busiest_s = get_number("busiest_domain_control_share") * duration_s;
+    assert!(
+        (total_s / 2.0..=total_s).contains(&busiest_s),
+        "{busiest_s} of {total_s}"
+    );
+    assert!(get_number("max_five_minute_control_share") * 300.0 >= busiest_s - 1e-6);
+}
+
+#[test]
 fn prompts_select_confirmed_templates_and_are_compared_with_the_stated_version() {
     let directory = tempfile::tempdir().unwrap();
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/edit.jsonl");

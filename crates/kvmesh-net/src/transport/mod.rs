@@ -38,7 +38,9 @@ pub use datagrams::{Datagram, Responder};
 pub use handle::Transport;
 pub use identify::{Identification, IdentifySchedule, PathLoad};
 pub use kvmesh_platform::MAX_DATAGRAM_BYTES;
-pub use packet::{ServiceTraffic, Traffic, TrafficClass, TrafficCounters, classify_packet};
+pub use packet::{
+    ServiceTraffic, Traffic, TrafficClass, TrafficCounters, classify_packet, describe_packet_label,
+};
 pub use repeated_path::RepetitionGuard;
 pub use retry::{CallProgress, CallResponse, RetryStep};
 pub use service::{MAX_CREDENTIAL_BYTES, PeerDirectory, Service, TransportError};

@@ -39,6 +39,18 @@ pub fn classify_packet(payload: &[u8]) -> TrafficClass {
     }
 }
 
+/// The label of control streams, whose services share connections. A datagram's is its service code.
+const STREAM_LABEL: u8 = SERVICE_COUNT as u8;
+
+/// The message type of a control packet that was sent with `label`.
+pub fn describe_packet_label(label: u8) -> String {
+    match Service::from_code(label) {
+        Some(service) => format!("{service:?}").to_lowercase(),
+        None if label == STREAM_LABEL => "streams".into(),
+        None => "other".into(),
+    }
+}
+
 /// UDP packets and their payload bytes since the start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct TrafficCounters {
@@ -63,14 +75,12 @@ impl Traffic {
     }
 }
 
-/// Control packets sent since the start. Pings, identification, handshakes without a message, and
+/// Datagrams sent since the start. Pings, identification, handshakes without a message, and
 /// repeated copies belong to no service.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ServiceTraffic {
     /// By service code.
     datagram_packets: [u64; SERVICE_COUNT],
-    /// Control streams of all services, which share connections.
-    pub stream_packets: u64,
 }
 
 impl ServiceTraffic {
@@ -97,7 +107,7 @@ impl PacketSocket {
         parts: &[&[u8]],
     ) {
         if kind == PacketKind::ControlQuic {
-            self.service_traffic.lock().stream_packets += 1;
+            self.socket.label_next_packet(STREAM_LABEL);
         }
         let body_length: usize = parts.iter().map(|part| part.len()).sum();
         let mut payload = Vec::with_capacity(1 + body_length);
@@ -140,8 +150,10 @@ impl PacketSocket {
         self.socket.send_with_dscp(destination, payload, dscp);
     }
 
+    /// Call right before sending the datagram.
     pub fn count_datagram(&self, service: Option<Service>) {
         if let Some(service) = service {
+            self.socket.label_next_packet(service as u8);
             self.service_traffic.lock().datagram_packets[service as usize] += 1;
         }
     }

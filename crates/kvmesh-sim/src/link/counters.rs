@@ -5,6 +5,16 @@ use std::time::Duration;
 /// The caller assigns each packet a class below this number.
 pub const CLASS_COUNT: usize = 2;
 
+/// The label of a packet whose sender gave it none.
+pub const NO_LABEL: u8 = u8::MAX;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LabelCounters {
+    pub packets: u64,
+    /// Summed over all hops.
+    pub airtime: Duration,
+}
+
 /// Each packet counts once, however many hops it takes. Bytes include the IP and UDP headers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Volume {
@@ -34,6 +44,8 @@ pub struct Counters {
     pub span: Duration,
     pub sent: [Volume; CLASS_COUNT],
     pub nodes: Vec<NodeCounters>,
+    /// By label.
+    pub labels: Vec<[LabelCounters; CLASS_COUNT]>,
     /// Summed over all links, so it can exceed `span`.
     pub airtime: [Duration; CLASS_COUNT],
     /// Path requests that sources originated.
@@ -56,6 +68,7 @@ impl Counters {
     pub(super) fn new(node_count: usize) -> Self {
         Self {
             nodes: vec![NodeCounters::default(); node_count],
+            labels: vec![Default::default(); usize::from(NO_LABEL) + 1],
             ..Self::default()
         }
     }

@@ -94,7 +94,7 @@ impl Path {
 
 pub(super) struct Hwmp {
     config: HwmpConfig,
-    /// Indexed by node, then by target.
+    /// Indexed by node, then by the target's offset in the zone.
     paths: Vec<Vec<Path>>,
     discoveries: BTreeMap<PathKey, Discovery>,
     deadlines: BTreeSet<(u64, u64, PathKey)>,
@@ -113,8 +113,14 @@ impl Hwmp {
         (self.paths[node].iter_mut()).for_each(|path| path.expiry_ns = None);
     }
 
+    fn get_path(&mut self, node: usize, target: usize) -> &mut Path {
+        let paths = &mut self.paths[node];
+        let zone_size = paths.len();
+        &mut paths[target % zone_size]
+    }
+
     fn refresh_path(&mut self, node: usize, target: usize, now_ns: u64) {
-        self.paths[node][target].expiry_ns =
+        self.get_path(node, target).expiry_ns =
             Some(now_ns + self.config.active_path_timeout_tu * TU_NS);
     }
 
@@ -143,7 +149,7 @@ impl LinkModel {
         let node_count = self.node_count();
         self.hwmp = Some(Hwmp {
             config,
-            paths: vec![vec![Path::default(); node_count]; node_count],
+            paths: vec![vec![Path::default(); self.graph.zone_size]; node_count],
             discoveries: BTreeMap::new(),
             deadlines: BTreeSet::new(),
             queued_request_count: 0,
@@ -151,13 +157,15 @@ impl LinkModel {
         });
     }
 
-    /// Starts a discovery if `packet` needs one. Returns `packet` unless it has to wait for that.
-    pub(super) fn resolve_path(&mut self, packet: Packet) -> Option<Packet> {
-        let Some(hwmp) = &mut self.hwmp else {
+    /// Starts a discovery if `packet`, which goes on the air at `source`, needs one. Returns
+    /// `packet` unless it has to wait for that.
+    pub(super) fn resolve_path(&mut self, source: usize, packet: Packet) -> Option<Packet> {
+        let (Some(target), Some(hwmp)) = (self.find_radio_target(source, &packet), &mut self.hwmp)
+        else {
             return Some(packet);
         };
-        let (source, target, now_ns) = (packet.source, packet.destination, self.now_ns);
-        let expiry_ns = hwmp.paths[source][target].expiry_ns;
+        let now_ns = self.now_ns;
+        let expiry_ns = hwmp.get_path(source, target).expiry_ns;
         if source == target
             || self.radios[source].is_off
             || (hwmp.config.skips_discovery_of_peers
@@ -167,7 +175,7 @@ impl LinkModel {
             return Some(packet);
         }
         let key = PathKey { source, target };
-        let is_active = hwmp.paths[source][target].is_active(now_ns);
+        let is_active = hwmp.get_path(source, target).is_active(now_ns);
         let mut discovery = hwmp.remove_discovery(key).unwrap_or(Discovery {
             deadline_ns: now_ns,
             queue_position: hwmp.allocate_queue_position(),
@@ -208,7 +216,7 @@ impl LinkModel {
         discovery.request_count += 1;
         discovery.queue_position = u64::MAX;
         hwmp.insert_discovery(key, discovery);
-        let own_path = &mut hwmp.paths[key.source][key.source];
+        let own_path = hwmp.get_path(key.source, key.source);
         own_path.sequence_number += 1;
         let request = PathFrame::Request(key, own_path.sequence_number);
         self.counters.path_floods += 1;
@@ -238,14 +246,14 @@ impl LinkModel {
     ) -> Option<()> {
         let hwmp = self.hwmp.as_mut().filter(|_| !self.radios[node].is_off)?;
         hwmp.refresh_path(node, sender, self.now_ns);
-        let path = &mut hwmp.paths[node][key.source];
+        let path = hwmp.get_path(node, key.source);
         if path.sequence_number >= sequence_number {
             return None;
         }
         path.sequence_number = sequence_number;
         hwmp.refresh_path(node, key.source, self.now_ns);
         if node != key.target {
-            let has_reply = hwmp.paths[node][key.target].is_active(self.now_ns)
+            let has_reply = hwmp.get_path(node, key.target).is_active(self.now_ns)
                 && (hwmp.discoveries.get_mut(&key)).is_some_and(|discovery| {
                     std::mem::take(&mut discovery.accepts_intermediate_reply)
                 });

@@ -7,6 +7,7 @@ use std::time::Duration;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
+use super::counters::CLASS_COUNT;
 use super::topology::compute_airtime_ns;
 use super::{LinkModel, Packet};
 
@@ -58,6 +59,9 @@ impl LinkModel {
     pub(super) fn start_data_frame(&mut self, sender: usize) -> (usize, u64) {
         let queue = &mut self.radios[sender].queues[0];
         let link = &mut self.graph.links[queue.link];
+        if link.airtime_ns == [0; CLASS_COUNT] {
+            self.used_links.push(queue.link);
+        }
         let backoff_ns = compute_backoff_ns(queue.packets[0].failure_count);
         let max_count = if self.mac_config.has_aggregation {
             MAX_SUBFRAME_COUNT
@@ -78,6 +82,8 @@ impl LinkModel {
             let added_ns = frame_ns.saturating_add(backoff_ns) - total_ns;
             link.airtime_ns[packet.class] = link.airtime_ns[packet.class].saturating_add(added_ns);
             self.counters.airtime[packet.class] += Duration::from_nanos(added_ns);
+            self.counters.labels[usize::from(packet.label)][packet.class].airtime +=
+                Duration::from_nanos(added_ns);
             (total_bytes, total_ns) = (size_bytes, total_ns + added_ns);
             queue.subframe_count += 1;
         }

@@ -4,6 +4,8 @@
 //! waiting since before its previous turn ended. Without that exception, a sender between two independent
 //! flows would starve.
 
+use std::ops::Range;
+
 use super::topology::Graph;
 
 struct Contender {
@@ -13,7 +15,9 @@ struct Contender {
     waiting_since: u64,
 }
 
+/// The channel of one zone. Its fields hold nodes as offsets from `first_node`.
 pub(super) struct Medium {
+    first_node: usize,
     /// In order of arrival.
     contenders: Vec<Contender>,
     /// Per sender, the senders to retry when its frame ends, each with its `waiting_since`.
@@ -24,11 +28,12 @@ pub(super) struct Medium {
 }
 
 impl Medium {
-    pub fn new(node_count: usize) -> Self {
+    pub fn new(zone: Range<usize>) -> Self {
         Self {
+            first_node: zone.start,
             contenders: Vec::new(),
-            dependents: vec![Vec::new(); node_count],
-            last_turns: vec![0; node_count],
+            dependents: vec![Vec::new(); zone.len()],
+            last_turns: vec![0; zone.len()],
             sequence: 0,
         }
     }
@@ -37,8 +42,8 @@ impl Medium {
     pub fn request_turn(&mut self, graph: &Graph, sender: usize, receiver: usize) -> bool {
         self.sequence += 1;
         self.contenders.push(Contender {
-            sender: sender as u32,
-            receiver: receiver as u32,
+            sender: (sender - self.first_node) as u32,
+            receiver: (receiver - self.first_node) as u32,
             waiting_since: self.sequence,
         });
         self.try_grant_turn(graph, self.contenders.len() - 1)
@@ -46,13 +51,14 @@ impl Medium {
 
     /// Ends the frame of `sender`, and appends the senders that may now transmit to `granted`.
     pub fn release_turn(&mut self, graph: &Graph, sender: usize, granted: &mut Vec<usize>) {
+        let sender = sender - self.first_node;
         self.contenders.remove(self.find_contender(sender as u32));
         self.last_turns[sender] = self.sequence;
         let mut dependents = std::mem::take(&mut self.dependents[sender]);
         dependents.sort_unstable();
         for (_, dependent) in dependents.drain(..) {
             if self.try_grant_turn(graph, self.find_contender(dependent)) {
-                granted.push(dependent as usize);
+                granted.push(self.first_node + dependent as usize);
             }
         }
         self.dependents[sender] = dependents;
@@ -70,8 +76,8 @@ impl Medium {
             receiver,
             waiting_since,
         } = self.contenders[index];
-        let near_sender = graph.get_interference(sender as usize);
-        let near_receiver = graph.get_interference(receiver as usize);
+        let near_sender = graph.get_interference(self.first_node + sender as usize);
+        let near_receiver = graph.get_interference(self.first_node + receiver as usize);
         let is_near = |node: u32| near_sender[node as usize] || near_receiver[node as usize];
         let last_turn = self.last_turns[sender as usize];
         // The most recent blocker probably finishes last, so waiting for it saves retries.

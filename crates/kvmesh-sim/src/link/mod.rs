@@ -4,6 +4,7 @@
 //! a two-state Markov process per link, sampled when a frame ends, without link-layer retries. A
 //! packet across a partition counts as sent, but costs no airtime.
 
+mod backbone;
 mod counters;
 mod hwmp;
 mod mac;
@@ -20,12 +21,13 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 
-pub use counters::{CLASS_COUNT, Counters, NodeCounters, Volume};
+pub use counters::{CLASS_COUNT, Counters, LabelCounters, NO_LABEL, NodeCounters, Volume};
 pub use hwmp::HwmpConfig;
 pub use mac::MacConfig;
 pub use topology::{LinkConfig, Topology};
 
 use crate::address::{Destination, resolve_destination};
+use backbone::{Backbone, Cable};
 use hwmp::{Hwmp, PathFrame};
 use mac::{LinkQueue, QueuedPacket};
 use medium::Medium;
@@ -65,6 +67,8 @@ pub struct Packet {
     pub source: usize,
     pub destination: usize,
     pub class: usize,
+    /// Subdivides `class` in the counters.
+    pub label: u8,
     pub payload: Bytes,
 }
 
@@ -102,7 +106,9 @@ pub struct LinkModel {
     mac_config: MacConfig,
     /// The rate of broadcast frames.
     basic_rate_mbps: f64,
-    medium: Medium,
+    /// By zone.
+    media: Vec<Medium>,
+    backbone: Backbone,
     radios: Vec<Radio>,
     /// The end time and sender of each frame in the air.
     frame_ends: BinaryHeap<Reverse<(u64, usize)>>,
@@ -115,6 +121,8 @@ pub struct LinkModel {
     deliveries: VecDeque<(Duration, Packet)>,
     counters: Counters,
     counters_reset_ns: u64,
+    /// The links that have airtime to add to `counters`.
+    used_links: Vec<usize>,
     /// Reused allocations.
     spare_queues: Vec<VecDeque<QueuedPacket>>,
     received_packets: Vec<Packet>,
@@ -124,13 +132,18 @@ pub struct LinkModel {
 impl LinkModel {
     pub fn new(config: &LinkConfig) -> Self {
         let node_count = config.node_count;
+        let graph = Graph::new(config);
+        let zone_starts = (0..node_count).step_by(graph.zone_size);
         Self {
-            graph: Graph::new(config),
+            media: zone_starts
+                .map(|start| Medium::new(graph.get_zone(start)))
+                .collect(),
+            backbone: Backbone::default(),
+            graph,
             router: Router::new(node_count),
             hwmp: None,
             mac_config: MacConfig::default(),
             basic_rate_mbps: config.link_mbps[0],
-            medium: Medium::new(node_count),
             radios: (0..node_count).map(|_| Radio::default()).collect(),
             frame_ends: BinaryHeap::new(),
             route_changes: VecDeque::new(),
@@ -141,6 +154,7 @@ impl LinkModel {
             deliveries: VecDeque::new(),
             counters: Counters::new(node_count),
             counters_reset_ns: 0,
+            used_links: Vec::new(),
             spare_queues: Vec::new(),
             received_packets: Vec::new(),
             granted_senders: Vec::new(),
@@ -163,13 +177,16 @@ impl LinkModel {
                     self.frame_ends.pop();
                     self.finish_frame(sender);
                 }
+                _ if self.backbone.get_next_arrival_ns() == Some(event_ns) => {
+                    self.handle_cable_arrival()
+                }
                 _ => drop(self.handle_discovery_deadline()),
             }
         }
         self.set_time(target_ns);
     }
 
-    /// When the next frame ends, or a path discovery acts.
+    /// When the next frame ends or leaves a cable, or a path discovery acts.
     pub fn get_next_event_time(&self) -> Option<Duration> {
         self.get_next_event_ns().map(Duration::from_nanos)
     }
@@ -177,7 +194,12 @@ impl LinkModel {
     fn get_next_event_ns(&self) -> Option<u64> {
         let frame_end_ns = self.frame_ends.peek().map(|Reverse((end_ns, _))| *end_ns);
         let deadline_ns = self.hwmp.as_ref().and_then(Hwmp::get_next_deadline_ns);
-        frame_end_ns.into_iter().chain(deadline_ns).min()
+        let arrival_ns = self.backbone.get_next_arrival_ns();
+        frame_end_ns
+            .into_iter()
+            .chain(deadline_ns)
+            .chain(arrival_ns)
+            .min()
     }
 
     /// The next packet that has reached its destination, with its exact arrival time.
@@ -192,8 +214,20 @@ impl LinkModel {
         class: usize,
         payload: Bytes,
     ) {
+        self.send_labeled_packet(source, destination, class, NO_LABEL, payload);
+    }
+
+    pub fn send_labeled_packet(
+        &mut self,
+        source: usize,
+        destination: IpAddr,
+        class: usize,
+        label: u8,
+        payload: Bytes,
+    ) {
         let size_bytes = payload.len() + HEADER_BYTES;
         let counters = &mut self.counters;
+        counters.labels[usize::from(label)][class].packets += 1;
         counters.sent[class].add_packet(size_bytes);
         counters.nodes[source].sent[class].add_packet(size_bytes);
         match resolve_destination(destination, self.graph.node_count) {
@@ -205,11 +239,10 @@ impl LinkModel {
                     source,
                     destination,
                     class,
+                    label,
                     payload,
                 };
-                if let Some(packet) = self.resolve_path(packet) {
-                    self.forward_packet(source, packet);
-                }
+                self.originate_packet(source, packet);
             }
         }
     }
@@ -241,6 +274,10 @@ impl LinkModel {
         let airtime_ns = match self.graph.find_link(source, destination) {
             Some(link) => self.graph.links[link].compute_airtime_ns(MTU_BYTES),
             None if source == destination => 0,
+            None if !self.graph.get_zone(source).contains(&destination) => {
+                self.router.find_gateway(&self.graph, source)?.1
+                    + self.router.find_gateway(&self.graph, destination)?.1
+            }
             None => {
                 self.router
                     .find_route(&self.graph, source, destination)?
@@ -248,6 +285,11 @@ impl LinkModel {
             }
         };
         Some(Duration::from_nanos(airtime_ns))
+    }
+
+    /// Gives two nodes the same label if they reach each other while `failed_nodes` do not forward.
+    pub fn label_components(&self, failed_nodes: &[usize]) -> Vec<usize> {
+        self.graph.label_components(failed_nodes)
     }
 
     /// The node with the least total path airtime from all others.
@@ -263,18 +305,18 @@ impl LinkModel {
     }
 
     /// The counts since the last `take_counters`.
-    pub fn get_counters(&self) -> Counters {
-        let mut counters = self.counters.clone();
-        counters.span = Duration::from_nanos(self.now_ns - self.counters_reset_ns);
-        let is_used = |link: &&topology::Link| link.airtime_ns != [0; CLASS_COUNT];
-        for link in self.graph.links.iter().filter(is_used) {
-            for node in self.graph.list_blocked_nodes(link) {
-                let totals = &mut counters.nodes[node].airtime_around;
-                for (total, airtime_ns) in totals.iter_mut().zip(link.airtime_ns) {
+    pub fn get_counters(&mut self) -> Counters {
+        for index in self.used_links.drain(..) {
+            let airtimes_ns = std::mem::take(&mut self.graph.links[index].airtime_ns);
+            for node in self.graph.list_blocked_nodes(&self.graph.links[index]) {
+                let totals = &mut self.counters.nodes[node].airtime_around;
+                for (total, airtime_ns) in totals.iter_mut().zip(airtimes_ns) {
                     *total += Duration::from_nanos(airtime_ns);
                 }
             }
         }
+        let mut counters = self.counters.clone();
+        counters.span = Duration::from_nanos(self.now_ns - self.counters_reset_ns);
         if self.graph.topology == Topology::Flat {
             for node in &mut counters.nodes {
                 for (total, volume) in node.airtime_around.iter_mut().zip(counters.sent) {
@@ -286,19 +328,11 @@ impl LinkModel {
         counters
     }
 
-    /// A part of `get_counters` that takes constant time.
-    pub fn get_sent_volume(&self, class: usize) -> Volume {
-        self.counters.sent[class]
-    }
-
     /// Returns the counts and resets them.
     pub fn take_counters(&mut self) -> Counters {
         let counters = self.get_counters();
         self.counters = Counters::new(self.node_count());
         self.counters_reset_ns = self.now_ns;
-        for link in &mut self.graph.links {
-            link.airtime_ns = [0; CLASS_COUNT];
-        }
         counters
     }
 
@@ -307,7 +341,7 @@ impl LinkModel {
         while let Some((_, node, is_on)) =
             self.route_changes.pop_front_if(|change| change.0 <= now_ns)
         {
-            self.router.set_forwarding(node, is_on);
+            self.router.set_forwarding(&self.graph, node, is_on);
         }
     }
 
@@ -348,17 +382,33 @@ impl LinkModel {
             && (is_source_inside || !self.is_partition_one_way)
     }
 
-    /// Returns the next receiver and the link to it.
-    fn find_next_hop(&mut self, node: usize, packet: &Packet) -> Option<(usize, usize)> {
-        if node == packet.source
-            && let Some(link) = self.graph.find_link(node, packet.destination)
-        {
-            return Some((packet.destination, link));
+    /// Where `packet`, which is at `node`, leaves the air: at its destination, or at a gateway.
+    fn find_radio_target(&mut self, node: usize, packet: &Packet) -> Option<usize> {
+        if self.media.len() == 1 || self.graph.get_zone(node).contains(&packet.destination) {
+            return Some(packet.destination);
         }
-        let route = self
-            .router
-            .find_route(&self.graph, node, packet.destination)?;
+        Some(self.router.find_gateway(&self.graph, node)?.0)
+    }
+
+    /// Returns the next receiver and the link to it.
+    fn find_next_hop(
+        &mut self,
+        node: usize,
+        target: usize,
+        is_source: bool,
+    ) -> Option<(usize, usize)> {
+        if is_source && let Some(link) = self.graph.find_link(node, target) {
+            return Some((target, link));
+        }
+        let route = self.router.find_route(&self.graph, node, target)?;
         Some((route.next_hop as usize, route.link as usize))
+    }
+
+    /// Takes `packet` from the socket or the cable of `node`.
+    fn originate_packet(&mut self, node: usize, packet: Packet) {
+        if let Some(packet) = self.resolve_path(node, packet) {
+            self.forward_packet(node, packet);
+        }
     }
 
     /// Delivers `packet`, which is at `node`, or queues it for its next hop.
@@ -373,7 +423,15 @@ impl LinkModel {
                 .push_back((Duration::from_nanos(self.now_ns), packet));
             return;
         }
-        let Some((receiver, link)) = self.find_next_hop(node, &packet) else {
+        let target = self.find_radio_target(node, &packet);
+        if target == Some(node) {
+            self.send_on_cable(Cable::ToRouter(node), packet);
+            return;
+        }
+        let is_source = node == packet.source;
+        let Some((receiver, link)) =
+            target.and_then(|target| self.find_next_hop(node, target, is_source))
+        else {
             self.counters.unreachable_packets += 1;
             return;
         };
@@ -428,7 +486,7 @@ impl LinkModel {
         let receiver = (radio.path_frames.front().map(|queued| queued.receiver))
             .or(radio.queues.front().map(|queue| queue.receiver));
         if let Some(receiver) = receiver
-            && self.medium.request_turn(&self.graph, sender, receiver)
+            && self.media[sender / self.graph.zone_size].request_turn(&self.graph, sender, receiver)
         {
             self.start_frame(sender);
         }
@@ -457,8 +515,11 @@ impl LinkModel {
     }
 
     fn release_turn(&mut self, sender: usize) {
-        self.medium
-            .release_turn(&self.graph, sender, &mut self.granted_senders);
+        self.media[sender / self.graph.zone_size].release_turn(
+            &self.graph,
+            sender,
+            &mut self.granted_senders,
+        );
         for index in 0..self.granted_senders.len() {
             self.start_frame(self.granted_senders[index]);
         }

@@ -1,11 +1,16 @@
 //! Which links exist, their rates and loss, and which radios interfere.
 
+use std::ops::Range;
+
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 use super::counters::CLASS_COUNT;
 
+const ESTATE_ZONE_SIZE: usize = 500;
+/// Within a zone, the nodes that have a cable.
+const GATEWAY_OFFSETS: [usize; 2] = [0, 250];
 const RADIO_RANGE: f64 = 2.3;
 const FRAME_OVERHEAD_NS: u64 = 200_000;
 const MEAN_BURST_NS: f64 = 10e6;
@@ -15,6 +20,18 @@ const MEAN_BURST_NS: f64 = 10e6;
 pub enum Topology {
     Flat,
     Building,
+    /// Zones that are each a `Building`, and that a router joins by cable.
+    Estate,
+}
+
+impl Topology {
+    /// The size of a full zone. Radios of different zones neither reach nor disturb each other.
+    pub fn get_zone_size(self, node_count: usize) -> usize {
+        match self {
+            Self::Flat | Self::Building => node_count.max(1),
+            Self::Estate => ESTATE_ZONE_SIZE,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -58,6 +75,7 @@ pub(super) struct Link {
     pub mbps: f64,
     pub loss: f64,
     pub corruption: f64,
+    /// Not yet added to the counters of the nodes around the link.
     pub airtime_ns: [u64; CLASS_COUNT],
     /// When the loss state was last sampled, and whether it was in a burst.
     last_sample: Option<(u64, bool)>,
@@ -92,10 +110,12 @@ impl Link {
 pub(super) struct Graph {
     pub topology: Topology,
     pub node_count: usize,
+    pub zone_size: usize,
     pub links: Vec<Link>,
     /// Per node, its adjacent nodes in ascending order, each with an index into `links`.
     pub adjacency: Vec<Vec<(u32, u32)>>,
-    /// Row-major: whether a frame with an endpoint at one node excludes one at the other.
+    /// By node, then by offset in its zone: whether a frame with an endpoint at one node excludes
+    /// one at the other.
     interference: Vec<bool>,
 }
 
@@ -105,20 +125,22 @@ impl Graph {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(config.seed);
         let mut links = Vec::new();
         let mut adjacency = vec![Vec::new(); node_count];
-        let mut interference = vec![false; node_count * node_count];
+        let zone_size = config.topology.get_zone_size(node_count);
+        let mut interference = vec![false; node_count * zone_size];
         let [low_mbps, high_mbps] = config.link_mbps;
         for first in 0..node_count {
-            interference[first * node_count + first] = true;
-            for second in first + 1..node_count {
+            let zone_start = first - first % zone_size;
+            interference[first * zone_size + first - zone_start] = true;
+            for second in first + 1..node_count.min(zone_start + zone_size) {
                 let quality = match config.topology {
                     Topology::Flat => rng.random::<f64>(),
-                    Topology::Building => {
-                        let distance = compute_distance(first, second);
+                    Topology::Building | Topology::Estate => {
+                        let distance = compute_distance(first - zone_start, second - zone_start);
                         if distance > RADIO_RANGE {
                             continue;
                         }
-                        interference[first * node_count + second] = true;
-                        interference[second * node_count + first] = true;
+                        interference[first * zone_size + second - zone_start] = true;
+                        interference[second * zone_size + first - zone_start] = true;
                         0.7 * (RADIO_RANGE - distance) / 1.3 + 0.3 * rng.random::<f64>()
                     }
                 };
@@ -137,6 +159,7 @@ impl Graph {
         Self {
             topology: config.topology,
             node_count,
+            zone_size,
             links,
             adjacency,
             interference,
@@ -152,8 +175,51 @@ impl Graph {
         position.ok().map(|position| adjacent[position].1 as usize)
     }
 
+    /// The nodes of the zone of `node`.
+    pub fn get_zone(&self, node: usize) -> Range<usize> {
+        let start = node - node % self.zone_size;
+        start..self.node_count.min(start + self.zone_size)
+    }
+
+    /// The nodes with a cable in the zone of `node`.
+    pub fn list_gateways(&self, node: usize) -> impl Iterator<Item = usize> + use<> {
+        let zone = self.get_zone(node);
+        let gateways = GATEWAY_OFFSETS.map(|offset| zone.start + offset);
+        gateways
+            .into_iter()
+            .filter(move |gateway| zone.contains(gateway))
+    }
+
+    /// Gives two nodes the same label if they reach each other while `failed_nodes` do not forward.
+    pub fn label_components(&self, failed_nodes: &[usize]) -> Vec<usize> {
+        let mut labels = vec![None; self.node_count];
+        failed_nodes
+            .iter()
+            .for_each(|&node| labels[node] = Some(node));
+        let zone_starts = (0..self.node_count).step_by(self.zone_size);
+        let gateways: Vec<_> = zone_starts
+            .flat_map(|start| self.list_gateways(start))
+            .collect();
+        for first in 0..self.node_count {
+            let mut pending_nodes = vec![first];
+            while let Some(node) = pending_nodes.pop() {
+                if labels[node].is_some() {
+                    continue;
+                }
+                labels[node] = Some(first);
+                pending_nodes.extend(self.adjacency[node].iter().map(|entry| entry.0 as usize));
+                if gateways.contains(&node) {
+                    let zone = self.get_zone(node);
+                    pending_nodes.extend(gateways.iter().filter(|other| !zone.contains(other)));
+                }
+            }
+        }
+        labels.into_iter().flatten().collect()
+    }
+
+    /// Indexed by the offset in the zone of `node`.
     pub fn get_interference(&self, node: usize) -> &[bool] {
-        &self.interference[node * self.node_count..][..self.node_count]
+        &self.interference[node * self.zone_size..][..self.zone_size]
     }
 
     /// The nodes that cannot use their radio while `link` carries a frame.
@@ -162,12 +228,14 @@ impl Graph {
         let list_interfering = |node: usize| {
             let adjacent = match self.topology {
                 Topology::Flat => &[][..],
-                Topology::Building => &self.adjacency[node],
+                Topology::Building | Topology::Estate => &self.adjacency[node],
             };
             adjacent.iter().map(|entry| entry.0 as usize).chain([node])
         };
         let near_first = self.get_interference(first);
-        list_interfering(first).chain(list_interfering(second).filter(|&node| !near_first[node]))
+        let zone_start = self.get_zone(first).start;
+        let is_new = move |node: &usize| !near_first[node - zone_start];
+        list_interfering(first).chain(list_interfering(second).filter(is_new))
     }
 }
 

@@ -189,12 +189,12 @@ impl SessionTable {
             &buffer[..length],
         ];
         let (session_id, body) = (session.id, parts.concat());
+        self.socket.count_datagram(message.service);
         if body.len() > MAX_SAFE_BODY_BYTES && accepts_fragments(session.remote_epoch) {
             self.send_large_body(peer, address, body);
         } else {
             self.socket.send_packet(address, PacketKind::Data, &[&body]);
         }
-        self.socket.count_datagram(message.service);
 
         while self.sent_messages.len() >= MAX_RESENDABLE_MESSAGES
             || self
