@@ -1,6 +1,7 @@
 """TTFT and excess TTFT percentiles over the prompts of several lab runs.
 
-Excess TTFT is a prompt's measured TTFT minus its TTFT with the ideal cache of ttft_model.py.
+Excess TTFT is a prompt's measured TTFT minus its TTFT with the ideal cache of ttft_model.py,
+which computes at the prefill rate of the run's engine profile.
 Only the workload decides which prompts are excluded as node_down, so that a slower system cannot
 exclude more. A prompt with a wrong answer, no answer or no record is a failure and counts as
 infinitely slow; a percentile that falls on a failure is null.
@@ -12,7 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from bench.workloads.records import load_run
-from bench.workloads.ttft_model import estimate_ttft
+from bench.workloads.ttft_model import estimate_ttft, load_prefill_s_per_token
 
 
 def compute_percentiles(values: list[float], digit_count: int = 2) -> dict[str, float | None]:
@@ -26,13 +27,14 @@ def compute_percentiles(values: list[float], digit_count: int = 2) -> dict[str, 
 
 
 def collect_samples(run_directories: list[Path]) -> dict[str, list[tuple[float, float]]]:
-    """Return each prompt's TTFT and excess TTFT by tag. Each directory holds workload.jsonl and prompts.jsonl."""
+    """Return each prompt's TTFT and excess TTFT by tag."""
     samples: dict[str, list[tuple[float, float]]] = defaultdict(list)
     for directory in run_directories:
         records, results = load_run(directory)
-        ideal_ttfts = estimate_ttft(records, "ideal")
+        prefill_s_per_token = load_prefill_s_per_token(directory)
+        ideal_ttfts = estimate_ttft(records, "ideal", prefill_s_per_token)
         # The slowest case has the longest exposure to faults, so it excludes the most prompts.
-        for index in estimate_ttft(records, "none"):
+        for index in estimate_ttft(records, "none", prefill_s_per_token):
             result = results.get(index, {})
             is_correct = result.get("status") == "answered" and result["is_identical"]
             ttft_s = result["ttft_s"] if is_correct else math.inf

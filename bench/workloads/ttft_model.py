@@ -5,11 +5,13 @@ prompt or publication had. Ideal cache is unbounded with free transfers, but que
 and waits until some node has computed the state.
 """
 
+import json
 import math
 import random
 from collections import OrderedDict, defaultdict
 from collections.abc import Sequence
 from itertools import pairwise
+from pathlib import Path
 
 from bench.workloads.records import Record
 
@@ -23,6 +25,12 @@ DECODE_S_PER_TOKEN = 0.1
 BYTES_PER_TOKEN = 4096
 EVICTION_UNIT_TOKENS = 256
 CASES = {"none": "No cache", "local": "Local LRU", "floor": "Floor", "ideal": "Ideal cache"}
+
+
+def load_prefill_s_per_token(run_directory: Path) -> float:
+    """Return the prefill time of a token with the run's engine profile, or with the stand-in's calibration."""
+    profile = json.loads((run_directory / "report.json").read_text()).get("engine_profile")
+    return 1 / float(profile["prefill_tokens_per_s"]) if profile else PREFILL_S_PER_TOKEN
 
 
 def resolve_texts(records: Sequence[Record]) -> dict[str, list[Span]]:
@@ -68,7 +76,9 @@ def find_outages(records: Sequence[Record]) -> dict[int, list[list[float]]]:
     return outages
 
 
-def estimate_ttft(records: Sequence[Record], case: str) -> dict[int, float]:
+def estimate_ttft(
+    records: Sequence[Record], case: str, prefill_s_per_token: float = PREFILL_S_PER_TOKEN
+) -> dict[int, float]:
     """Return TTFT in seconds by record index, for measured prompts that are not node_down."""
     capacity_tokens = records[0]["flash_mb"] * 10**6 // BYTES_PER_TOKEN
     texts = resolve_texts(records)
@@ -93,7 +103,7 @@ def estimate_ttft(records: Sequence[Record], case: str) -> dict[int, float]:
     def compute_prefill_end(node: int, segments: Sequence[Segment], time_s: float) -> float:
         is_local_hit = case == "local"
         for prefix_id, token_count in segments:
-            end_s = time_s + token_count * PREFILL_S_PER_TOKEN
+            end_s = time_s + token_count * prefill_s_per_token
             is_local_hit = is_local_hit and prefix_id in local_caches[node]
             if is_local_hit or (case == "floor" and prefix_id in computed_at_s):
                 end_s = time_s

@@ -17,7 +17,7 @@ from pathlib import Path
 from typing import Any
 
 from bench.workloads.records import Record, load_run
-from bench.workloads.ttft_model import PREFILL_S_PER_TOKEN
+from bench.workloads.ttft_model import load_prefill_s_per_token
 
 BLOCK_TOKENS = 256
 MAX_CONTACTS = 3
@@ -118,6 +118,7 @@ def identify_blocks(trace: Trace, prompts: list[Record], token_count: int) -> li
 
 def measure_recall(directory: Path) -> dict[str, Any]:
     records, prompts_by_index = load_run(directory)
+    prefill_s_per_token = load_prefill_s_per_token(directory)
     if any(record["type"] == "fault" for record in records):
         raise SystemExit(f"{directory}: workloads with faults are not supported")
     text_tokens = {record["id"]: record["tokens"] for record in records if record["type"] == "text"}
@@ -134,13 +135,13 @@ def measure_recall(directory: Path) -> dict[str, Any]:
         blocks = identify_blocks(trace, prompts, token_count)
         for prompt in prompts:
             node, at_s, local_tokens = prompt["node"], prompt["at_s"], prompt["local_tokens"]
-            if (token_count - local_tokens) * PREFILL_S_PER_TOKEN < MIN_COMPUTE_S:
+            if (token_count - local_tokens) * prefill_s_per_token < MIN_COMPUTE_S:
                 continue
             unidentified_count += not blocks
             holders = {block: trace.list_holders(block.key, at_s) for block in blocks if block.end > local_tokens}
             eligible = [block for block, nodes in holders.items() if nodes and node not in nodes]
             eligible_tokens = sum(block.end - max(block.start, local_tokens) for block in eligible)
-            if eligible_tokens * PREFILL_S_PER_TOKEN < MIN_COMPUTE_S:
+            if eligible_tokens * prefill_s_per_token < MIN_COMPUTE_S:
                 continue
             found_flags = [trace.is_found(block.key, prompt) for block in eligible]
             results["blocks"] += found_flags
