@@ -3,6 +3,7 @@
 import math
 import random
 from collections.abc import Iterator
+from itertools import accumulate
 from typing import Any
 
 from bench.workloads.records import Record
@@ -25,6 +26,7 @@ class Workload:
         flash_mb: int = 48,
         duration_s: int = 900,
         history_per_node: int = 8,
+        history_prompts_per_hour: float = MEAN_PROMPTS_PER_HOUR,
     ) -> None:
         self.rng = random.Random(f"{name}-{seed}")
         self.node_count = node_count
@@ -43,11 +45,12 @@ class Workload:
         self.texts: list[Record] = []
         self.events: list[Record] = []
         self.node_weights = [self.rng.lognormvariate(0, 0.7) for _ in range(node_count)]
+        self.cumulative_node_weights = list(accumulate(self.node_weights))
         self.template_weights = [rank**-1.0 for rank in range(1, template_count + 1)]
 
         self.add_text("house", 1200)
         history_count = history_per_node * node_count
-        history_start_s = -3600 * max(1, history_count / MEAN_PROMPTS_PER_HOUR)
+        history_start_s = -3600 * max(1, history_count / history_prompts_per_hour)
         self.add_publish(history_start_s, "house", ["house"])
         # Half of the templates extend the house instructions. None of them is published.
         self.templates: list[list[str]] = []
@@ -84,7 +87,7 @@ class Workload:
         )
 
     def add_typical_prompt(self, at_s: float) -> None:
-        node = self.rng.choices(range(self.node_count), self.node_weights)[0]
+        node = self.rng.choices(range(self.node_count), cum_weights=self.cumulative_node_weights)[0]
         draw = self.rng.random()
         if draw < 0.55:
             instructions, tag = ["house"], "house"
@@ -101,7 +104,7 @@ class Workload:
         else:
             self.add_prompt(at_s, node, instructions, tag)
 
-    def add_traffic(self, prompts_per_hour: int) -> None:
+    def add_traffic(self, prompts_per_hour: float) -> None:
         at_s = 0.0
         while (at_s := at_s + self.rng.expovariate(prompts_per_hour / 3600)) < self.duration_s:
             self.add_typical_prompt(at_s)

@@ -189,13 +189,16 @@ BUILDERS: list[Callable[[int, str], Workload]] = [
 
 
 def write_workloads(
-    output_directory: Path, seed: int, builders: Sequence[Callable[[int, str], Workload]] = BUILDERS
+    output_directory: Path,
+    seed: int,
+    builders: Sequence[Callable[[int, str], Workload]] = BUILDERS,
+    topologies: Sequence[str] = ("building", "flat"),
 ) -> list[Path]:
-    """Write each workload in both topologies, and return the paths."""
+    """Write each workload in each topology, and return the paths."""
     output_directory.mkdir(parents=True, exist_ok=True)
     paths = []
     for build_workload in builders:
-        for topology in ("building", "flat"):
+        for topology in topologies:
             workload = build_workload(seed, topology)
             paths.append(output_directory / f"{workload.scenario['name']}.jsonl")
             paths[-1].write_text(format_records(workload.iter_records()))

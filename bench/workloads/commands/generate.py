@@ -1,9 +1,10 @@
-"""Write the reference workloads (see docs/testing.md) to an output directory."""
+"""Write the reference and target workloads (see docs/testing.md) to an output directory."""
 
 import argparse
 from pathlib import Path
 
 from bench.workloads.reference import write_workloads
+from bench.workloads.targets import write_target_workloads
 
 
 def main() -> None:
@@ -12,3 +13,4 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     print(*write_workloads(arguments.output_directory, arguments.seed), sep="\n")
+    print(*write_target_workloads(arguments.output_directory, arguments.seed), sep="\n")

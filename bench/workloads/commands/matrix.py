@@ -21,6 +21,7 @@ from bench.harness.lab_mesh import BINARY_DIRECTORY
 from bench.workloads.generator import Workload
 from bench.workloads.reference import BUILDERS, write_workloads
 from bench.workloads.scoring import score_runs
+from bench.workloads.targets import TARGET_BUILDERS
 from bench.workloads.variants import VARIANT_BUILDERS
 
 # kvmesh-lab's exit code for a run that could not be made or is invalid.
@@ -37,6 +38,7 @@ TOTAL_HEADINGS = [
     "Control packets/s",
     "Control KB/s",
     "Airtime (s/s)",
+    "Busiest domain: measured / worst five minutes (%)",
     "Violations",
 ]
 
@@ -61,8 +63,8 @@ def find_builder(workload: str) -> Callable[[int, str], Workload]:
     """Return the builder of a name such as `peak-building`, or exit with the known names."""
     builders = {
         f"{builder.__name__.removeprefix('build_').replace('_', '-')}-{topology}": builder
-        for builder in [*BUILDERS, *VARIANT_BUILDERS]
-        for topology in ("building", "flat")
+        for builder in [*BUILDERS, *VARIANT_BUILDERS, *TARGET_BUILDERS]
+        for topology in ("building", "flat", "estate")
     }
     if workload not in builders:
         print(f"error: unknown workload {workload!r}; expected one of {', '.join(builders)}", file=sys.stderr)
@@ -92,7 +94,7 @@ def format_percentiles(percentiles: dict[str, float | None]) -> str:
 
 
 def format_totals(reports: list[dict[str, Any]]) -> list[str]:
-    """Return the mean traffic and the summed violations of reports."""
+    """Return the mean traffic, the largest shares of control airtime and the summed violations of reports."""
     scales = {
         "packets_per_s": 1,
         "bytes_per_s": 1000,
@@ -103,6 +105,11 @@ def format_totals(reports: list[dict[str, Any]]) -> list[str]:
     cells = [
         f"{statistics.mean(report['mesh'][name] for report in reports) / scale:.1f}" for name, scale in scales.items()
     ]
+    shares = [
+        max(report["mesh"][name] for report in reports)
+        for name in ("busiest_domain_control_share", "max_five_minute_control_share")
+    ]
+    cells.append(" / ".join(f"{100 * share:.1f}" for share in shares))
     counts = {kind: sum(report["violations"][kind] for report in reports) for kind in reports[0]["violations"]}
     return [*cells, ", ".join(f"{count} {kind}" for kind, count in counts.items() if count) or "0"]
 
@@ -167,7 +174,8 @@ def main() -> int:
     ]
     for run in pending_runs:
         if not run.workload_path.exists():
-            write_workloads(run.workload_path.parent, run.seed, [find_builder(run.workload)])
+            topology = run.workload.rpartition("-")[2]
+            write_workloads(run.workload_path.parent, run.seed, [find_builder(run.workload)], [topology])
     lab_options = [f"--{option}" for option in arguments.lab_option]
     lab_options += [f"--engine-profile={arguments.engine_profile}"] if arguments.engine_profile else []
     with ThreadPoolExecutor(arguments.jobs) as threads:
