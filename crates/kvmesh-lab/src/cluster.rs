@@ -1,16 +1,20 @@
 //! What the replay needs from a set of nodes, whether they are processes or simulated.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use async_trait::async_trait;
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::stand_in::StandInConfig;
 use kvmesh_engine::{EngineProfile, Message, Prompt, Role};
-use kvmesh_net::mesh::{Credentials, Invitation, Operator, SignedChange};
+use kvmesh_net::mesh::{
+    Credentials, Invitation, MAX_BOXES_PER_OPEN_INVITATION, MAX_MEMBER_COUNT, Operator,
+    SignedChange,
+};
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{Policy, TokenSources};
 use kvmesh_platform::Disk;
@@ -24,7 +28,9 @@ use crate::workload::{LinkFault, Publication, Scenario};
 
 /// Requests that may wait at a node. Arrivals are open-loop, so the lab must not be refused.
 pub const QUEUE_CAPACITY: usize = 256;
-/// The node whose address all nodes join through.
+/// Leaves an invitation some room.
+const NODES_PER_INVITATION: usize = MAX_BOXES_PER_OPEN_INVITATION - 100;
+/// The node whose address the nodes of the first mesh join through.
 pub const JOIN_NODE: usize = 0;
 /// The subdirectories of a data directory that survive a `wipe`.
 pub const IDENTITY_DIRECTORIES: [&str; 2] = ["identity", "records"];
@@ -53,6 +59,9 @@ pub struct ClusterSettings {
     pub routing: Routing,
     #[serde(default)]
     pub mac_config: MacConfig,
+    /// Whether each zone of the topology is a mesh of its own, with its own operator.
+    #[serde(default)]
+    pub has_separate_zones: bool,
 }
 
 impl ClusterSettings {
@@ -67,6 +76,7 @@ impl ClusterSettings {
             engine_profile: None,
             routing: Routing::Free,
             mac_config: MacConfig::default(),
+            has_separate_zones: false,
         }
     }
 
@@ -78,13 +88,62 @@ impl ClusterSettings {
         KeyPair::from_seed(self.derive_seed(&format!("node {node}")))
     }
 
-    pub fn create_operator(&self) -> Operator {
-        Operator::new(KeyPair::from_seed(self.derive_operator_seed()))
+    /// Refuses settings with which the nodes cannot form their meshes.
+    pub fn validate(&self) -> Result<()> {
+        ensure!(
+            self.get_mesh_size() <= MAX_MEMBER_COUNT,
+            "a mesh has at most {MAX_MEMBER_COUNT} members, but `nodes` is {}; use the topology `estate` with --separate-zones",
+            self.scenario.node_count
+        );
+        ensure!(
+            !self.has_separate_zones || self.policy != LabPolicy::Central,
+            "--policy central has one store for all nodes, so it excludes --separate-zones"
+        );
+        Ok(())
     }
 
-    /// Returns the invitation that enrols all nodes, except one that joins with the open invitation.
-    fn create_invitation(&self) -> Invitation {
-        (self.create_operator()).create_invitation(self.derive_seed("invitation"))
+    fn get_mesh_size(&self) -> usize {
+        let node_count = self.scenario.node_count;
+        if self.has_separate_zones {
+            self.scenario.topology.get_zone_size(node_count)
+        } else {
+            node_count
+        }
+    }
+
+    /// The members of the mesh of `node`. They join through the first.
+    pub fn get_mesh_nodes(&self, node: usize) -> Range<usize> {
+        let start = node - node % self.get_mesh_size();
+        start..self.scenario.node_count.min(start + self.get_mesh_size())
+    }
+
+    /// The first node of each mesh.
+    pub fn list_join_nodes(&self) -> impl Iterator<Item = usize> + use<> {
+        (0..self.scenario.node_count).step_by(self.get_mesh_size())
+    }
+
+    /// The node through which the mesh of `member` gets a publication through `publisher`.
+    pub fn get_publisher(&self, publisher: usize, member: usize) -> usize {
+        let nodes = self.get_mesh_nodes(member);
+        nodes.start + publisher % self.get_mesh_size() % nodes.len()
+    }
+
+    /// The operator of the first mesh.
+    pub fn create_operator(&self) -> Operator {
+        self.create_mesh_operator(JOIN_NODE)
+    }
+
+    /// The operator of the mesh of `node`.
+    pub fn create_mesh_operator(&self, node: usize) -> Operator {
+        let seed = self.derive_group_seed("operator", self.get_mesh_nodes(node).start);
+        Operator::new(KeyPair::from_seed(seed))
+    }
+
+    /// The invitation that enrols `node`, unless it joins with the open invitation.
+    fn create_invitation(&self, node: usize) -> Invitation {
+        let offset = node - self.get_mesh_nodes(node).start;
+        let seed = self.derive_group_seed("invitation", node - offset % NODES_PER_INVITATION);
+        self.create_mesh_operator(node).create_invitation(seed)
     }
 
     /// Returns an invitation that the lab does not close at the start.
@@ -93,18 +152,40 @@ impl ClusterSettings {
     }
 
     pub fn create_credentials(&self, node: usize, label: String) -> Credentials {
-        Credentials::enrol(&self.create_invitation(), self.derive_node_key(node), label)
+        Credentials::enrol(
+            &self.create_invitation(node),
+            self.derive_node_key(node),
+            label,
+        )
     }
 
-    /// The signatures of a node count only after this. It also admits the nodes that start later.
-    pub fn sign_invitation_closure(&self) -> Result<SignedChange> {
-        let ids = (0..self.scenario.node_count).map(|node| self.derive_node_key(node).public_key());
-        let (operator, invitation) = (self.create_operator(), self.create_invitation().id());
-        Ok(operator.sign_closure_with_boxes(invitation, ids.collect())?)
+    /// Closes the invitations of the mesh of `node`. The signatures of a node count only after
+    /// that. It also admits the nodes that start later.
+    pub fn sign_invitation_closures(&self, node: usize) -> Result<Vec<SignedChange>> {
+        let operator = self.create_mesh_operator(node);
+        let nodes: Vec<_> = self.get_mesh_nodes(node).collect();
+        let sign_closure = |group: &[usize]| {
+            let ids = group
+                .iter()
+                .map(|&node| self.derive_node_key(node).public_key());
+            Ok(operator
+                .sign_closure_with_boxes(self.create_invitation(group[0]).id(), ids.collect())?)
+        };
+        nodes
+            .chunks(NODES_PER_INVITATION)
+            .map(sign_closure)
+            .collect()
     }
 
     pub fn derive_operator_seed(&self) -> [u8; 32] {
         self.derive_seed("operator")
+    }
+
+    fn derive_group_seed(&self, purpose: &str, first_node: usize) -> [u8; 32] {
+        match first_node {
+            0 => self.derive_seed(purpose),
+            _ => self.derive_seed(&format!("{purpose} {first_node}")),
+        }
     }
 
     fn derive_seed(&self, purpose: &str) -> [u8; 32] {

@@ -80,6 +80,7 @@ pub struct CheckResult {
 
 /// The evidence, with the indexes that several checks share.
 struct Run<'a> {
+    settings: &'a ClusterSettings,
     evidence: &'a Evidence,
     engine_profile: EngineProfile,
     timeline: Timeline,
@@ -119,6 +120,7 @@ pub(crate) fn check_promises_with_restarts(
     let is_overlapped = settings.node_policy.fetch_mode != FetchMode::Sequential;
     let timeline = Timeline::new(&settings.scenario, evidence);
     let run = &Run {
+        settings,
         evidence,
         engine_profile: settings.engine_profile.unwrap_or_default(),
         holdings: holdings::list_holdings(evidence, &timeline),

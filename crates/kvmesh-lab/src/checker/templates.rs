@@ -82,9 +82,10 @@ fn get_versions<'a>(run: &'a Run, prompt: &PromptEvidence) -> &'a [TemplateVersi
 
 /// Whether the node had to have `version` when it inserted the template of `prompt`.
 fn is_required(run: &Run, prompt: &PromptEvidence, version: &TemplateVersion) -> bool {
+    let publisher = run.settings.get_publisher(version.node, prompt.node);
     let list_connections = |period: Range<f64>| {
         run.timeline
-            .subtract_outages([prompt.node, version.node], vec![period])
+            .subtract_outages([prompt.node, publisher], vec![period])
     };
     let had_time = list_connections(version.confirmed_s..prompt.sent_s)
         .iter()

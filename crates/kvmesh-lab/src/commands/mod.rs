@@ -20,7 +20,6 @@ use kvmesh_net::neighbors::NeighborConfig;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::cluster::ClusterSettings;
-use crate::links::Routing;
 use crate::policy::{LabPolicy, apply_overrides};
 use crate::process::child;
 use crate::workload::Scenario;
@@ -92,14 +91,10 @@ impl ProfileOptions {
 impl PolicyOptions {
     fn create_settings(&self, scenario: Scenario, node_port: u16) -> Result<ClusterSettings> {
         Ok(ClusterSettings {
-            scenario,
-            policy: self.policy,
             node_policy: apply_overrides(self.policy.to_node_policy(), &self.overrides)?,
             neighbor_count: self.neighbor_count,
             node_port,
-            engine_profile: None,
-            routing: Routing::Free,
-            mac_config: kvmesh_sim::MacConfig::default(),
+            ..ClusterSettings::new(scenario, self.policy)
         })
     }
 }

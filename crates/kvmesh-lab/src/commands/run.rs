@@ -49,6 +49,9 @@ pub struct ReplayOptions {
     /// Radios send up to 4 ms of queued frames in one turn
     #[arg(long)]
     link_aggregation: bool,
+    /// Each zone of an estate is a mesh of its own, in which the lab repeats every publication
+    #[arg(long)]
+    separate_zones: bool,
     /// Also write trace.jsonl, with every node's events
     #[arg(long)]
     write_trace: bool,
@@ -206,6 +209,8 @@ fn prepare_run(options: &ReplayOptions, node_port: u16) -> Result<(Workload, Clu
         has_retries: options.link_retries,
         has_aggregation: options.link_aggregation,
     };
+    settings.has_separate_zones = options.separate_zones;
+    settings.validate()?;
     create_directory(&options.output_directory)?;
     // An earlier run's results must not pass for those of a run that fails.
     for name in RESULT_FILE_NAMES {

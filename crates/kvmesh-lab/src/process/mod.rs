@@ -6,6 +6,7 @@ mod node;
 mod port;
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::fs::DirBuilder;
 use std::net::Ipv4Addr;
 use std::os::unix::fs::DirBuilderExt;
@@ -65,7 +66,8 @@ pub struct ProcessCluster {
     engine: EngineSettings,
     directory: PathBuf,
     nodes: Vec<NodeProcess>,
-    operator: Operator,
+    /// By join node.
+    operators: BTreeMap<usize, Operator>,
     relay: Relay,
     client: reqwest::Client,
     outcome: RefCell<ProcessOutcome>,
@@ -91,7 +93,10 @@ impl ProcessCluster {
         let create_node = |node: usize| NodeProcess::new(directory.join(node.to_string()));
         Ok(Self {
             settings: settings.clone(),
-            operator: settings.create_operator(),
+            operators: settings
+                .list_join_nodes()
+                .map(|node| (node, settings.create_mesh_operator(node)))
+                .collect(),
             engine,
             nodes: (0..settings.scenario.node_count)
                 .map(create_node)
@@ -109,22 +114,32 @@ impl ProcessCluster {
             let credentials = (self.settings).create_credentials(node, format!("node-{node}"));
             credentials.save(&*self.get_disk(node)).await?;
         }
-        // The others join through node 0.
-        self.start_node(0, ModelVariant::default()).await?;
-        try_join_all((1..started_count).map(|node| self.start_node(node, ModelVariant::default())))
+        let (join_nodes, other_nodes): (Vec<_>, Vec<_>) =
+            (0..started_count).partition(|node| self.operators.contains_key(node));
+        for nodes in [join_nodes, other_nodes] {
+            try_join_all(
+                nodes
+                    .into_iter()
+                    .map(|node| self.start_node(node, ModelVariant::default())),
+            )
             .await?;
+        }
         if self.settings.node_policy.uses_peers {
             self.wait_until_nodes_have_neighbors(started_count).await?;
         }
-        self.close_invitation().await?;
+        self.close_invitations().await?;
         wait_until_mesh_is_idle(self).await;
         Ok(())
     }
 
-    /// Requires node 0 to be running.
-    async fn close_invitation(&self) -> Result<()> {
-        let closure = self.settings.sign_invitation_closure()?;
-        kvmesh::operator::apply_change(&self.nodes[0].get_url(), closure).await
+    /// Requires the join nodes to be running.
+    async fn close_invitations(&self) -> Result<()> {
+        for node in self.settings.list_join_nodes() {
+            for closure in self.settings.sign_invitation_closures(node)? {
+                kvmesh::operator::apply_change(&self.nodes[node].get_url(), closure).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Moves a simulated node's files into the node's data directory.
@@ -240,7 +255,10 @@ impl ProcessCluster {
         config.http.listen_address = (Ipv4Addr::LOCALHOST, 0).into();
         config.http.queue_capacity = QUEUE_CAPACITY;
         config.mesh.listen_address = self.settings.get_node_address(node);
-        config.mesh.join_addresses = vec![self.settings.get_node_address(0)];
+        config.mesh.join_addresses = vec![
+            self.settings
+                .get_node_address(self.settings.get_mesh_nodes(node).start),
+        ];
         config.mesh.neighbor_count = self.settings.neighbor_count;
         config.lab.policy = Some(self.settings.node_policy);
         config.lab.engine_profile = self.settings.engine_profile;
@@ -288,7 +306,8 @@ impl Cluster for ProcessCluster {
     async fn publish_template(&self, publication: &Publication) -> Result<()> {
         let url = self.nodes[publication.node].get_url();
         let Publication { name, text, .. } = publication;
-        kvmesh::operator::publish_template(&url, &self.operator, name, text).await
+        let operator = &self.operators[&self.settings.get_mesh_nodes(publication.node).start];
+        kvmesh::operator::publish_template(&url, operator, name, text).await
     }
 
     async fn stop_node(&self, node: usize, is_power_off: bool) -> Result<()> {

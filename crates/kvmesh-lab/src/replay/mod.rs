@@ -51,6 +51,7 @@ struct NodeState {
 /// The history and the measured period may run on different clusters with different clocks.
 pub struct Replay<'a> {
     workload: &'a Workload,
+    settings: ClusterSettings,
     nodes: RefCell<Vec<NodeState>>,
     /// The earlier turns of each conversation. A prompt holds the lock until it has finished.
     conversations: RefCell<BTreeMap<String, Arc<Mutex<Vec<String>>>>>,
@@ -73,6 +74,7 @@ impl<'a> Replay<'a> {
         };
         Self {
             workload,
+            settings: settings.clone(),
             nodes: RefCell::new(node_indexes.map(|_| NodeState::default()).collect()),
             conversations: RefCell::default(),
             publication_locks: RefCell::default(),

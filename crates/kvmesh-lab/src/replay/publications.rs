@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, Result};
+use futures::TryFutureExt;
+use futures::future::try_join_all;
 use tokio::time::timeout;
 
 use super::{Phase, Task};
@@ -19,18 +21,15 @@ impl<'a> Phase<'a> {
         evidence
             .publications
             .push(self.add_timestamp(publication.clone()));
-        let fault_lock = self.replay.nodes.borrow()[*node].fault_lock.clone();
-        let publish = async move {
-            drop(fault_lock.lock().await);
-            timeout(
-                PUBLICATION_TIMEOUT,
-                self.cluster.publish_template(publication),
-            )
-            .await
-            .with_context(|| {
-                format!("the publication was not confirmed within {PUBLICATION_TIMEOUT:?}")
-            })?
-        };
+        let settings = &self.replay.settings;
+        let publish = try_join_all(settings.list_join_nodes().map(|join_node| {
+            let node = settings.get_publisher(*node, join_node);
+            self.publish_in_mesh(Publication {
+                node,
+                ..publication.clone()
+            })
+        }))
+        .map_ok(drop);
         if !self.cluster.selects_templates() {
             return Box::pin(publish);
         }
@@ -59,6 +58,21 @@ impl<'a> Phase<'a> {
             record_time(|version| &mut version.confirmed_s);
             Ok(())
         })
+    }
+
+    async fn publish_in_mesh(self, publication: Publication) -> Result<()> {
+        let fault_lock = self.replay.nodes.borrow()[publication.node]
+            .fault_lock
+            .clone();
+        drop(fault_lock.lock().await);
+        timeout(
+            PUBLICATION_TIMEOUT,
+            self.cluster.publish_template(&publication),
+        )
+        .await
+        .with_context(|| {
+            format!("the publication was not confirmed within {PUBLICATION_TIMEOUT:?}")
+        })?
     }
 
     /// Whether the latest publication of the template `name` has been confirmed.

@@ -8,11 +8,13 @@ mod mesh_cache;
 mod progress;
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
+use futures::future::try_join_all;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::stand_in::{self, StandInConfig};
 use kvmesh_engine::{Engine, Sampling};
@@ -26,7 +28,8 @@ use tokio::time::Instant;
 
 use crate::baselines::Baseline;
 use crate::cluster::{
-    Answer, ChatRequest, Cluster, ClusterSettings, ModelVariant, QUEUE_CAPACITY, StatedTemplate,
+    Answer, ChatRequest, Cluster, ClusterSettings, JOIN_NODE, ModelVariant, QUEUE_CAPACITY,
+    StatedTemplate,
 };
 use crate::links::{
     TrafficCounters, convert_counters, convert_fault, create_link_config, get_packet_class,
@@ -48,7 +51,8 @@ pub struct SimulatedCluster {
     engine_wrapper: Option<EngineWrapper>,
     /// The nodes that form the mesh before the first event.
     founding_nodes: Vec<usize>,
-    operator: Operator,
+    /// By join node.
+    operators: BTreeMap<usize, Operator>,
     network: SimNetwork,
     epoch: Instant,
     /// By node index. `None` while a node is stopped or starting.
@@ -123,7 +127,10 @@ impl SimulatedCluster {
             is_compact,
             engine_wrapper: None,
             founding_nodes: (0..node_count).collect(),
-            operator: settings.create_operator(),
+            operators: settings
+                .list_join_nodes()
+                .map(|node| (node, settings.create_mesh_operator(node)))
+                .collect(),
             network,
             epoch: Instant::now(),
             nodes: RefCell::new(vec![None; node_count]),
@@ -149,23 +156,40 @@ impl SimulatedCluster {
     /// Starts all nodes, closes the invitation once they know each other, and lets them choose their neighbors.
     async fn commission_nodes(&self) -> Result<()> {
         self.start_founding_nodes(INSTALLATION_INTERVAL).await?;
-        self.close_invitation().await?;
+        try_join_all(
+            self.settings
+                .list_join_nodes()
+                .map(|node| self.close_invitations(node)),
+        )
+        .await?;
         tokio::time::sleep(COMMISSIONING_PERIOD).await;
         Ok(())
     }
 
+    /// The meshes form at the same time.
     async fn start_founding_nodes(&self, start_interval: Duration) -> Result<()> {
-        for &node in &self.founding_nodes {
-            self.start_node(node, ModelVariant::default()).await?;
-            tokio::time::sleep(start_interval).await;
-        }
-        self.wait_until_joined().await
+        let start_mesh = async |nodes: &[usize]| {
+            for &node in nodes {
+                self.start_node(node, ModelVariant::default()).await?;
+                tokio::time::sleep(start_interval).await;
+            }
+            self.wait_until_joined(nodes).await
+        };
+        let meshes = self
+            .founding_nodes
+            .chunk_by(|left, right| self.settings.get_mesh_nodes(*left).contains(right));
+        try_join_all(meshes.map(start_mesh)).await.map(drop)
     }
 
-    async fn close_invitation(&self) -> Result<()> {
-        let (mesh, closure) = (self.get_mesh(0)?, self.settings.sign_invitation_closure()?);
-        let submit = async move { Ok(mesh.submit_change(&closure.encoded).await.map(drop)?) };
-        (self.run_on_node(0, submit).await).context("cannot close the invitation")
+    async fn close_invitations(&self, node: usize) -> Result<()> {
+        for closure in self.settings.sign_invitation_closures(node)? {
+            let mesh = self.get_mesh(node)?;
+            let submit = async move { Ok(mesh.submit_change(&closure.encoded).await.map(drop)?) };
+            self.run_on_node(node, submit)
+                .await
+                .context("cannot close the invitation")?;
+        }
+        Ok(())
     }
 
     pub fn network(&self) -> &SimNetwork {
@@ -173,7 +197,7 @@ impl SimulatedCluster {
     }
 
     pub fn operator(&self) -> &Operator {
-        &self.operator
+        &self.operators[&JOIN_NODE]
     }
 
     pub fn settings(&self) -> &ClusterSettings {
@@ -201,10 +225,10 @@ impl SimulatedCluster {
         futures::future::join_all(nodes.iter().map(Node::flush)).await;
     }
 
-    async fn wait_until_joined(&self) -> Result<()> {
-        let node_count = self.founding_nodes.len();
+    async fn wait_until_joined(&self, nodes: &[usize]) -> Result<()> {
+        let node_count = nodes.len();
         let deadline = Instant::now() + JOIN_TIMEOUT;
-        for &index in &self.founding_nodes {
+        for &index in nodes {
             let node = self.get_node(index)?;
             let count_members = || node.mesh().map_or(0, |mesh| mesh.get_members().len());
             while count_members() < node_count {
@@ -275,7 +299,7 @@ impl Cluster for SimulatedCluster {
     async fn publish_template(&self, publication: &Publication) -> Result<()> {
         let Publication { node, name, text } = publication.clone();
         let mesh = self.get_mesh(node)?;
-        let operator = self.operator.clone();
+        let operator = self.operators[&self.settings.get_mesh_nodes(node).start].clone();
         self.run_on_node(node, async move {
             Ok(operator.publish_template(&mesh, &name, &text).await?)
         })
@@ -322,7 +346,10 @@ impl Cluster for SimulatedCluster {
             },
             locator: None,
         };
-        let join_addresses = vec![self.settings.get_node_address(0)];
+        let join_addresses = vec![
+            self.settings
+                .get_node_address(self.settings.get_mesh_nodes(node).start),
+        ];
         let baseline = Baseline::new(&self.settings, node);
         match &mut *self.waiting_baselines.borrow_mut() {
             Some(baselines) => baselines.push(baseline.clone()),
