@@ -17,6 +17,7 @@ fn engine_answers_from_recorded_state() {
         ("0.4.0", StateFormat::F16),
         ("0.5.0", StateFormat::Coded),
         ("0.6.0", StateFormat::Coded),
+        ("0.7.0", StateFormat::Coded),
     ] {
         let mut directories = list_fixture_directories().into_iter();
         let directory = directories.find(|path| path.ends_with(release)).unwrap();
