@@ -3,7 +3,8 @@
 //! All times are seconds from time 0. The history has negative times, earlier than in the workload
 //! because a settling period follows it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::BlockId;
@@ -11,8 +12,8 @@ use kvmesh_core::trace::Event;
 use kvmesh_node::TokenSources;
 use serde::Serialize;
 
-use crate::cluster::{ChatRequest, ModelVariant, ServicePackets};
-use crate::links::TrafficCounters;
+use crate::cluster::{ChatRequest, ModelVariant, StatedTemplate};
+use crate::links::{MessageTypes, TrafficCounters};
 use crate::real_model::RealModel;
 use crate::workload::{Fault, Publication};
 
@@ -35,6 +36,8 @@ pub struct Evidence {
     pub trust_loss_time_s: Option<f64>,
     /// Each with the time at which it began.
     pub publications: Vec<Timed<Publication>>,
+    /// By name. Version `n` has the index `n - 1`. Empty unless prompts select templates.
+    pub template_versions: BTreeMap<String, Vec<TemplateVersion>>,
     /// Each with the time at which it began.
     pub faults: Vec<Timed<Fault>>,
     /// The revoked nodes, each with the time of signing.
@@ -52,8 +55,8 @@ pub struct Evidence {
     /// From the first event to `end_s`, each with the time of its end. Silent intervals are omitted.
     pub control_intervals: Vec<Timed<ControlInterval>>,
     /// From the first event to the end of the history.
-    pub history_service_packets: Option<ServicePackets>,
-    pub measured_service_packets: Option<ServicePackets>,
+    pub history_message_types: MessageTypes,
+    pub measured_message_types: MessageTypes,
     /// When the last prompt had finished, or the scenario's `duration_s` if that is later.
     pub end_s: f64,
 }
@@ -72,6 +75,10 @@ impl Evidence {
         for listing in &mut self.disk_listings {
             listing.time_s += offset_s;
         }
+        for version in self.template_versions.values_mut().flatten() {
+            version.submitted_s += offset_s;
+            version.confirmed_s += offset_s;
+        }
         for trace in &mut self.traces {
             shift_items(trace, offset_s);
         }
@@ -80,6 +87,25 @@ impl Evidence {
         shift_items(&mut self.control_intervals, offset_s);
         shift_items(&mut self.corrupted_files, offset_s);
     }
+
+    /// The version of the selected template that the response to `prompt` states, if it exists.
+    pub fn get_stated_version(&self, prompt: &PromptEvidence) -> Option<&TemplateVersion> {
+        let versions = self
+            .template_versions
+            .get(prompt.request.template_name.as_ref()?)?;
+        versions.get(prompt.template.template_version?.checked_sub(1)? as usize)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct TemplateVersion {
+    /// The node that it was published through.
+    pub node: usize,
+    pub text: Arc<str>,
+    /// Infinite while the previous version is unconfirmed.
+    pub submitted_s: f64,
+    /// Infinite until it is confirmed.
+    pub confirmed_s: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -88,11 +114,18 @@ pub struct Timed<T> {
     pub value: T,
 }
 
+/// The length of the periods among which reports find the busiest.
+pub const CONTROL_WINDOW_S: f64 = 300.0;
+/// Keeps an interval in a window despite rounding errors and a real timer's delays.
+pub const CONTROL_WINDOW_TOLERANCE_S: f64 = 0.5;
+
 /// The control traffic of a few seconds.
 #[derive(Clone, Debug)]
 pub struct ControlInterval {
     pub duration_s: f64,
     pub packet_count: u64,
+    /// The longest time for which any one radio waited for control frames in the last five minutes.
+    pub window_airtime_s: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -110,6 +143,8 @@ pub struct PromptEvidence {
     pub finished_s: f64,
     pub variant: ModelVariant,
     pub request: ChatRequest,
+    /// Empty without an answer.
+    pub template: StatedTemplate,
     pub outcome: PromptOutcome,
 }
 

@@ -349,6 +349,10 @@ impl Cluster for FaultyCluster<'_> {
         Ok(())
     }
 
+    fn selects_templates(&self) -> bool {
+        false
+    }
+
     async fn stop_node(&self, node: usize, is_power_off: bool) -> Result<()> {
         self.stopped_nodes.borrow_mut().insert(node);
         if let Some(revocation) = self.revocation.get() {
@@ -388,10 +392,6 @@ impl Cluster for FaultyCluster<'_> {
 
     fn get_traffic(&self) -> TrafficCounters {
         self.inner.get_traffic()
-    }
-
-    fn count_control_packets(&self) -> u64 {
-        self.inner.count_control_packets()
     }
 
     fn take_trace_events(&self, node: usize) -> Result<Vec<(Instant, Event)>> {

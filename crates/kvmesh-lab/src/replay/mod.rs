@@ -4,6 +4,7 @@ mod control_traffic;
 mod disk;
 mod faults;
 mod prompts;
+mod publications;
 mod reference;
 #[cfg(test)]
 mod tests;
@@ -18,17 +19,16 @@ use futures::future::{LocalBoxFuture, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::cluster::{Cluster, ClusterSettings, ModelVariant};
 use crate::evidence::{Evidence, Timed};
 use crate::real_model::RealModel;
-use crate::workload::{EventKind, Publication, Workload, WorkloadEvent};
+use crate::workload::{EventKind, Workload, WorkloadEvent};
 
 /// Passes at calibrated speed between the history and time 0.
 const SETTLING_DURATION: Duration = Duration::from_secs(60);
-const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(600);
 const MIN_TRAFFIC_SAMPLE_INTERVAL_S: f64 = 5.0;
 /// A longer run is sampled less often.
 const MAX_TRAFFIC_SAMPLE_COUNT: f64 = 20_000.0;
@@ -51,9 +51,13 @@ struct NodeState {
 /// The history and the measured period may run on different clusters with different clocks.
 pub struct Replay<'a> {
     workload: &'a Workload,
+    settings: ClusterSettings,
     nodes: RefCell<Vec<NodeState>>,
     /// The earlier turns of each conversation. A prompt holds the lock until it has finished.
     conversations: RefCell<BTreeMap<String, Arc<Mutex<Vec<String>>>>>,
+    /// By template name. A publication holds the lock until it is confirmed.
+    publication_locks: RefCell<BTreeMap<String, Arc<Mutex<()>>>>,
+    airtime_window: RefCell<control_traffic::AirtimeWindow>,
     evidence: RefCell<Evidence>,
 }
 
@@ -70,8 +74,11 @@ impl<'a> Replay<'a> {
         };
         Self {
             workload,
+            settings: settings.clone(),
             nodes: RefCell::new(node_indexes.map(|_| NodeState::default()).collect()),
             conversations: RefCell::default(),
+            publication_locks: RefCell::default(),
+            airtime_window: RefCell::default(),
             evidence: RefCell::new(evidence),
         }
     }
@@ -90,14 +97,14 @@ impl<'a> Replay<'a> {
             cluster,
             Instant::now() + Duration::from_secs_f64(span_s),
         );
-        let (result, service_packets) = phase
+        let (result, message_types) = phase
             .record_control_traffic(phase.replay_events(history, 0.0))
             .await;
         result?;
         phase.collect_traces()?;
         let mut evidence = self.evidence.borrow_mut();
         evidence.history_traffic = cluster.get_traffic();
-        evidence.history_service_packets = service_packets;
+        evidence.history_message_types = message_types;
         evidence.shift_times(-phase.get_time_s());
         Ok(())
     }
@@ -144,9 +151,9 @@ impl<'a> Replay<'a> {
         tokio::select! {
             biased;
             () = sample_periodically => {}
-            (result, service_packets) = phase.record_control_traffic(replay_events) => {
+            (result, message_types) = phase.record_control_traffic(replay_events) => {
                 result?;
-                self.evidence.borrow_mut().measured_service_packets = service_packets;
+                self.evidence.borrow_mut().measured_message_types = message_types;
             }
         }
         self.evidence.borrow_mut().end_s = phase.sample_traffic();
@@ -158,15 +165,7 @@ impl<'a> Replay<'a> {
     pub async fn finish(self) -> Result<Evidence> {
         let mut evidence = self.evidence.into_inner();
         evidence.prompts.sort_by_key(|prompt| prompt.line);
-        match &evidence.real_model {
-            Some(model) => {
-                // The nodes have ended, so the memory of as many engines is free.
-                let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-                let engine_count = core_count.min(evidence.node_ids.len());
-                reference::compare_real_answers(model, &mut evidence.prompts, engine_count).await?;
-            }
-            None => reference::compare_answers(&mut evidence.prompts).await?,
-        }
+        reference::compare_answers(&mut evidence).await?;
         Ok(evidence)
     }
 }
@@ -234,25 +233,6 @@ impl<'a> Phase<'a> {
         }
         sleep_until(self.get_instant(end_s)).await;
         Ok(())
-    }
-
-    fn start_publication(self, publication: &'a Publication) -> Task<'a> {
-        let record = self.add_timestamp(publication.clone());
-        self.replay.evidence.borrow_mut().publications.push(record);
-        let fault_lock = self.replay.nodes.borrow()[publication.node]
-            .fault_lock
-            .clone();
-        Box::pin(async move {
-            drop(fault_lock.lock().await);
-            timeout(
-                PUBLICATION_TIMEOUT,
-                self.cluster.publish_template(publication),
-            )
-            .await
-            .with_context(|| {
-                format!("the publication was not confirmed within {PUBLICATION_TIMEOUT:?}")
-            })?
-        })
     }
 
     /// Returns the sample's time.

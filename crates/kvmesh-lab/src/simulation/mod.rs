@@ -6,14 +6,15 @@
 
 mod mesh_cache;
 mod progress;
-mod service_packets;
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
+use futures::future::try_join_all;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::stand_in::{self, StandInConfig};
 use kvmesh_engine::{Engine, Sampling};
@@ -27,14 +28,13 @@ use tokio::time::Instant;
 
 use crate::baselines::Baseline;
 use crate::cluster::{
-    Answer, ChatRequest, Cluster, ClusterSettings, ModelVariant, QUEUE_CAPACITY, ServicePackets,
+    Answer, ChatRequest, Cluster, ClusterSettings, JOIN_NODE, ModelVariant, QUEUE_CAPACITY,
+    StatedTemplate,
 };
 use crate::links::{
-    CONTROL_CLASS, TrafficCounters, convert_counters, convert_fault, create_link_config,
-    get_packet_class,
+    TrafficCounters, convert_counters, convert_fault, create_link_config, get_packet_class,
 };
 use crate::workload::{LinkFault, Publication};
-use service_packets::add_service_packets;
 
 /// Boxes are installed one after another.
 const INSTALLATION_INTERVAL: Duration = Duration::from_millis(250);
@@ -51,13 +51,12 @@ pub struct SimulatedCluster {
     engine_wrapper: Option<EngineWrapper>,
     /// The nodes that form the mesh before the first event.
     founding_nodes: Vec<usize>,
-    operator: Operator,
+    /// By join node.
+    operators: BTreeMap<usize, Operator>,
     network: SimNetwork,
     epoch: Instant,
     /// By node index. `None` while a node is stopped or starting.
     nodes: RefCell<Vec<Option<Node>>>,
-    /// What the nodes sent before their last stop.
-    stopped_service_packets: RefCell<ServicePackets>,
     /// By node index: the events that were not taken yet.
     traces: RefCell<Vec<Vec<(Instant, Event)>>>,
     /// Those that were started during the history. `None` afterwards.
@@ -128,11 +127,13 @@ impl SimulatedCluster {
             is_compact,
             engine_wrapper: None,
             founding_nodes: (0..node_count).collect(),
-            operator: settings.create_operator(),
+            operators: settings
+                .list_join_nodes()
+                .map(|node| (node, settings.create_mesh_operator(node)))
+                .collect(),
             network,
             epoch: Instant::now(),
             nodes: RefCell::new(vec![None; node_count]),
-            stopped_service_packets: RefCell::default(),
             traces: RefCell::new(vec![Vec::new(); node_count]),
             waiting_baselines: RefCell::new(Some(Vec::new())),
         }
@@ -155,23 +156,40 @@ impl SimulatedCluster {
     /// Starts all nodes, closes the invitation once they know each other, and lets them choose their neighbors.
     async fn commission_nodes(&self) -> Result<()> {
         self.start_founding_nodes(INSTALLATION_INTERVAL).await?;
-        self.close_invitation().await?;
+        try_join_all(
+            self.settings
+                .list_join_nodes()
+                .map(|node| self.close_invitations(node)),
+        )
+        .await?;
         tokio::time::sleep(COMMISSIONING_PERIOD).await;
         Ok(())
     }
 
+    /// The meshes form at the same time.
     async fn start_founding_nodes(&self, start_interval: Duration) -> Result<()> {
-        for &node in &self.founding_nodes {
-            self.start_node(node, ModelVariant::default()).await?;
-            tokio::time::sleep(start_interval).await;
-        }
-        self.wait_until_joined().await
+        let start_mesh = async |nodes: &[usize]| {
+            for &node in nodes {
+                self.start_node(node, ModelVariant::default()).await?;
+                tokio::time::sleep(start_interval).await;
+            }
+            self.wait_until_joined(nodes).await
+        };
+        let meshes = self
+            .founding_nodes
+            .chunk_by(|left, right| self.settings.get_mesh_nodes(*left).contains(right));
+        try_join_all(meshes.map(start_mesh)).await.map(drop)
     }
 
-    async fn close_invitation(&self) -> Result<()> {
-        let (mesh, closure) = (self.get_mesh(0)?, self.settings.sign_invitation_closure()?);
-        let submit = async move { Ok(mesh.submit_change(&closure.encoded).await.map(drop)?) };
-        (self.run_on_node(0, submit).await).context("cannot close the invitation")
+    async fn close_invitations(&self, node: usize) -> Result<()> {
+        for closure in self.settings.sign_invitation_closures(node)? {
+            let mesh = self.get_mesh(node)?;
+            let submit = async move { Ok(mesh.submit_change(&closure.encoded).await.map(drop)?) };
+            self.run_on_node(node, submit)
+                .await
+                .context("cannot close the invitation")?;
+        }
+        Ok(())
     }
 
     pub fn network(&self) -> &SimNetwork {
@@ -179,7 +197,7 @@ impl SimulatedCluster {
     }
 
     pub fn operator(&self) -> &Operator {
-        &self.operator
+        &self.operators[&JOIN_NODE]
     }
 
     pub fn settings(&self) -> &ClusterSettings {
@@ -201,22 +219,16 @@ impl SimulatedCluster {
             .with_context(|| format!("node {node} is not running"))
     }
 
-    fn replace_node(&self, index: usize, node: Option<Node>) {
-        if let Some(stopped) = std::mem::replace(&mut self.nodes.borrow_mut()[index], node) {
-            add_service_packets(&mut self.stopped_service_packets.borrow_mut(), &stopped);
-        }
-    }
-
     /// Makes every running node write the state that it otherwise saves lazily.
     pub async fn flush_nodes(&self) {
         let nodes: Vec<Node> = self.nodes.borrow().iter().flatten().cloned().collect();
         futures::future::join_all(nodes.iter().map(Node::flush)).await;
     }
 
-    async fn wait_until_joined(&self) -> Result<()> {
-        let node_count = self.founding_nodes.len();
+    async fn wait_until_joined(&self, nodes: &[usize]) -> Result<()> {
+        let node_count = nodes.len();
         let deadline = Instant::now() + JOIN_TIMEOUT;
-        for &index in &self.founding_nodes {
+        for &index in nodes {
             let node = self.get_node(index)?;
             let count_members = || node.mesh().map_or(0, |mesh| mesh.get_members().len());
             while count_members() < node_count {
@@ -246,6 +258,7 @@ impl SimulatedCluster {
 impl Cluster for SimulatedCluster {
     async fn send_prompt(&self, node: usize, request: &ChatRequest) -> Result<Answer> {
         let running_node = self.get_node(node)?;
+        let model_name = request.template_name.clone();
         let request = CompletionRequest {
             prompt: request.to_prompt(),
             shared_prefix_bytes: request.shared_prefix_bytes,
@@ -253,9 +266,12 @@ impl Cluster for SimulatedCluster {
             max_tokens: Some(request.max_tokens),
             is_streamed: true,
         };
-        let mut completion = self
-            .run_on_node(node, async move { Ok(running_node.submit(request)?) })
-            .await?;
+        let submit = async move {
+            Ok(running_node
+                .submit_to_model(model_name.as_deref(), request)
+                .await?)
+        };
+        let (model, mut completion) = self.run_on_node(node, submit).await?;
         let (mut text, mut first_token_time, mut sources) =
             (Vec::new(), None, TokenSources::default());
         loop {
@@ -274,13 +290,16 @@ impl Cluster for SimulatedCluster {
             text: String::from_utf8(text)?,
             first_token_time: first_token_time.context("the answer has no tokens")?,
             sources,
+            template: StatedTemplate {
+                template_version: model.template_version,
+            },
         })
     }
 
     async fn publish_template(&self, publication: &Publication) -> Result<()> {
         let Publication { node, name, text } = publication.clone();
         let mesh = self.get_mesh(node)?;
-        let operator = self.operator.clone();
+        let operator = self.operators[&self.settings.get_mesh_nodes(node).start].clone();
         self.run_on_node(node, async move {
             Ok(operator.publish_template(&mesh, &name, &text).await?)
         })
@@ -293,7 +312,7 @@ impl Cluster for SimulatedCluster {
         } else {
             self.network.kill_node(node);
         }
-        self.replace_node(node, None);
+        self.nodes.borrow_mut()[node] = None;
         Ok(())
     }
 
@@ -327,7 +346,10 @@ impl Cluster for SimulatedCluster {
             },
             locator: None,
         };
-        let join_addresses = vec![self.settings.get_node_address(0)];
+        let join_addresses = vec![
+            self.settings
+                .get_node_address(self.settings.get_mesh_nodes(node).start),
+        ];
         let baseline = Baseline::new(&self.settings, node);
         match &mut *self.waiting_baselines.borrow_mut() {
             Some(baselines) => baselines.push(baseline.clone()),
@@ -352,7 +374,7 @@ impl Cluster for SimulatedCluster {
             .run_on_node(node, start)
             .await
             .with_context(|| format!("cannot start node {node}"))?;
-        self.replace_node(node, Some(running_node));
+        self.nodes.borrow_mut()[node] = Some(running_node);
         Ok(())
     }
 
@@ -375,22 +397,6 @@ impl Cluster for SimulatedCluster {
 
     fn get_traffic(&self) -> TrafficCounters {
         convert_counters(&self.network.get_counters())
-    }
-
-    fn count_control_packets(&self) -> u64 {
-        self.network.count_sent_packets(CONTROL_CLASS)
-    }
-
-    fn count_service_packets(&self) -> Option<ServicePackets> {
-        let mut totals = self.stopped_service_packets.borrow().clone();
-        for node in self.nodes.borrow().iter().flatten() {
-            add_service_packets(&mut totals, node);
-        }
-        let other_count = self
-            .count_control_packets()
-            .saturating_sub(totals.values().sum());
-        totals.insert("other".into(), other_count);
-        Some(totals)
     }
 
     fn take_trace_events(&self, node: usize) -> Result<Vec<(Instant, Event)>> {
