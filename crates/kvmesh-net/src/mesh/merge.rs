@@ -72,17 +72,18 @@ impl Mesh {
 
     /// Waits while this box may be the blank successor of the box at a join address, which the
     /// building has yet to find.
-    pub async fn wait_for_first_merge(&self, is_present: impl Fn() -> bool) {
+    pub(super) async fn wait_for_first_merge(&self) {
         let is_unsynced = || {
             let state = self.lock_state();
             !state.has_synced && state.reconciler.gate.start_time.elapsed() < FIRST_MERGE_TIMEOUT
         };
         if self.inner.own_join_addresses.lock().is_empty()
+            || !self.log().read(|register| register.is_empty())
             || (self.lock_state().records.iter_confirmed(None).next()).is_some()
         {
             return;
         }
-        while is_unsynced() && !is_present() {
+        while is_unsynced() {
             sleep(DOWNLOAD_POLL_INTERVAL).await;
         }
     }

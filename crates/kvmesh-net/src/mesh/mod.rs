@@ -12,7 +12,6 @@ mod confirmed_sync;
 mod directory;
 mod download;
 mod driver;
-mod first_sync;
 mod handle;
 mod join;
 mod join_schedule;
@@ -25,11 +24,11 @@ mod start;
 mod state;
 mod superseded_sync;
 mod sync;
+mod template_wait;
 #[cfg(test)]
 mod tests;
 
 pub use crate::operator::{ChangeError, Operator};
-pub use first_sync::TextTimeout;
 pub use handle::Mesh;
 pub use kvmesh_records::{
     Credentials, FormerKeys, HISTORY_LENGTH, HistoryError, InsertError, Invitation, KnownMembers,
@@ -39,3 +38,4 @@ pub use kvmesh_records::{
     RevisionId, SignedChange, TemplateEdit, TemplateHistory, TemplateRevision, Urgency, ViewScope,
 };
 pub use state::{MeshChange, MeshConfig};
+pub use template_wait::TextTimeout;

@@ -1,0 +1,92 @@
+//! What a request waits for before a template is inserted. See journal/quorum-reads.md.
+
+use std::time::Duration;
+
+use kvmesh_log::BlobRef;
+use kvmesh_log::currency::START_TIMEOUT;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::handle::Mesh;
+use crate::log::Log;
+
+/// From the last offer of a text. An unconfirmed edit can be lost with its box, and must not block
+/// its template permanently.
+const OFFER_TIMEOUT: Duration = Duration::from_secs(240);
+/// No notification marks the end of an offer, or of a read error.
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// This box holds an entry that replaces the template, but could not get its text within a minute.
+#[derive(Debug, PartialEq, Eq)]
+pub struct TextTimeout;
+
+impl Mesh {
+    /// Waits as a request for the model `name` must, for at most a minute. Returns whether this box
+    /// is then current, and has the template's text. `is_base` tells that `name` needs no template.
+    pub async fn wait_for_template(&self, name: &str, is_base: bool) -> Result<bool, TextTimeout> {
+        let (log, currency) = (self.log(), self.currency());
+        let deadline = Instant::now() + START_TIMEOUT;
+        let was_current = currency.is_current();
+        currency.wait_until_current().await;
+        let is_known = || is_base || has_template(log, name);
+        if !is_known() && currency.is_current() {
+            let wait_for_changes = async {
+                self.wait_for_first_merge().await;
+                // Otherwise a read has just ended.
+                if was_current {
+                    currency.wait_for_recent_changes().await;
+                }
+            };
+            let mut changes = log.subscribe();
+            let wait_until_known = async {
+                while !is_known() {
+                    _ = changes.changed().await;
+                }
+            };
+            tokio::select! {
+                biased;
+                () = wait_until_known => {}
+                _ = timeout_at(deadline, wait_for_changes) => {}
+            }
+        }
+        let text_wait = wait_for_text(log, name, !currency.is_eager());
+        // A text that is on flash must not time out after a wait that has lasted until `deadline`.
+        let has_text = timeout_at(deadline.max(Instant::now() + POLL_INTERVAL), text_wait).await;
+        Ok(has_text.map_err(|_| TextTimeout)? && currency.is_current())
+    }
+}
+
+fn find_pending_text(log: &Log, name: &str) -> Option<BlobRef> {
+    log.get_pending_text(name)
+}
+
+/// Whether this box has the template `name`, or the entry of its text.
+fn has_template(log: &Log, name: &str) -> bool {
+    find_pending_text(log, name).is_some()
+        || log
+            .get_published_template(name)
+            .is_some_and(|template| template.text.is_some())
+}
+
+/// Returns false if no box offers the text of the entry in effect for `name`.
+async fn wait_for_text(log: &Log, name: &str, may_expedite: bool) -> bool {
+    if find_pending_text(log, name).is_none() {
+        return true;
+    }
+    let mut changes = log.subscribe();
+    while let Some(blob) = find_pending_text(log, name) {
+        if log.has_blob(&blob) {
+            if log.load_templates().await && find_pending_text(log, name) != Some(blob) {
+                continue;
+            }
+        } else if log
+            .get_last_offer_time(&blob)
+            .is_some_and(|time| time.elapsed() >= OFFER_TIMEOUT)
+        {
+            return false;
+        } else if may_expedite {
+            log.expedite_blob(&blob);
+        }
+        _ = timeout(POLL_INTERVAL, changes.changed()).await;
+    }
+    true
+}
