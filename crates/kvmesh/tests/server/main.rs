@@ -14,6 +14,7 @@ mod concurrent_edits;
 mod confirmed_changes;
 mod connections;
 mod conversations;
+mod currency;
 mod doctor;
 mod enrolment;
 mod file_errors;
