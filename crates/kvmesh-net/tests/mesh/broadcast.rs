@@ -15,6 +15,7 @@ use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::cluster::{Cluster, create_key_pair, has_template_text, sleep_seconds};
+use crate::requests::request_model;
 use crate::scale::set_nearest_peers;
 
 const TOPIC: MemberTopic = MemberTopic::TemplateAdvertisement;
@@ -509,8 +510,7 @@ fn request_finds_a_confirmed_publication_of_a_series_before_its_batch() {
         let mesh = &cluster.meshes[index];
         let is_present = || has_template_text(mesh, "first");
         assert!(!is_present());
-        mesh.wait_for_recent_publication(Instant::now(), is_present)
-            .await;
+        request_model(mesh, "house").await;
         assert!(is_present());
     });
 }

@@ -9,7 +9,9 @@ use kvmesh_net::transport::Service;
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 use tokio::time::{Instant, sleep};
 
+use crate::cluster::create_random_text;
 use crate::cluster::{Cluster, has_revocation, has_template_text, run_with_seeds, sleep_seconds};
+use crate::requests::request_model;
 
 const DATAGRAM_SERVICES: [Service; 4] = [
     Service::Summaries,
@@ -241,7 +243,7 @@ async fn wait_on_old_disk(max_packet_bytes: usize) -> (Duration, bool) {
     cluster.publish_template(0, "first").await.unwrap();
     sleep_seconds(30).await;
     cluster.network.kill_node(RESTORED);
-    let text = "second ".repeat(500);
+    let text = create_random_text(3500);
     cluster.publish_template(0, &text).await.unwrap();
     let start_time = Instant::now();
     cluster.network.set_packet_filter(move |packet| {
@@ -251,7 +253,7 @@ async fn wait_on_old_disk(max_packet_bytes: usize) -> (Duration, bool) {
     });
     cluster.start_box(RESTORED).await;
     let mesh = &cluster.meshes[RESTORED];
-    mesh.wait_for_first_sync().await;
+    request_model(mesh, "house").await;
     (start_time.elapsed(), has_template_text(mesh, &text))
 }
 

@@ -10,6 +10,8 @@ use kvmesh_net::mesh::{
 };
 use kvmesh_platform::Platform;
 use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address, run_simulation};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
 
 pub struct Cluster {
@@ -175,6 +177,14 @@ impl Cluster {
             .unwrap();
         self.meshes[0].submit_change(&change.encoded).await.unwrap();
     }
+}
+
+/// Compression leaves more than four fifths of it.
+pub fn create_random_text(size_bytes: usize) -> String {
+    let mut rng = StdRng::seed_from_u64(size_bytes as u64);
+    (0..size_bytes)
+        .map(|_| rng.random_range('!'..='~'))
+        .collect()
 }
 
 pub fn has_template_text(mesh: &Mesh, expected_text: &str) -> bool {

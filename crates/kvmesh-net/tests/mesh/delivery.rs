@@ -13,7 +13,9 @@ use kvmesh_platform::Socket;
 use kvmesh_sim::{LinkConfig, LinkFault, get_node_address, run_simulation};
 use tokio::time::{Instant, sleep};
 
+use crate::cluster::create_random_text;
 use crate::cluster::{Cluster, has_revocation, has_template_text, run_with_seeds, sleep_seconds};
+use crate::requests::{MAX_READ_WAIT, Response, expect_current_text, request_model, time_request};
 
 /// Every box has the text "old". The network has one node more than the mesh has boxes.
 pub async fn start_idle_cluster(seed: u64, box_count: usize) -> Cluster {
@@ -236,7 +238,10 @@ fn request_waits_for_a_network_that_comes_up_after_the_start() {
             cluster.network.apply_fault(&LinkFault::Partition(vec![4]));
             cluster.start_box(4).await;
             let request = async {
-                cluster.meshes[4].wait_for_first_sync().await;
+                assert_eq!(
+                    request_model(&cluster.meshes[4], "house").await,
+                    Response::Current
+                );
                 assert!(has_new_text(&cluster.meshes[4]), "delay_ms is {delay_ms}");
             };
             let connect = async {
@@ -260,7 +265,10 @@ fn request_waits_until_a_member_that_the_box_hears_responds() {
         // Its handshakes reach the box 4.
         cluster.start_box(3).await;
         let request = async {
-            cluster.meshes[4].wait_for_first_sync().await;
+            assert_eq!(
+                request_model(&cluster.meshes[4], "house").await,
+                Response::Current
+            );
             assert!(has_new_text(&cluster.meshes[4]));
         };
         let connect = async {
@@ -276,20 +284,20 @@ fn request_waits_until_a_member_that_the_box_hears_responds() {
 }
 
 #[test]
-fn request_during_a_noticed_outage_waits_for_the_reconnection() {
+fn request_during_a_noticed_outage_is_marked_and_one_after_the_reconnection_is_current() {
     run_with_seeds(async |seed| {
         let cluster = start_idle_cluster(seed, 5).await;
         cluster.network.apply_fault(&LinkFault::Partition(vec![4]));
         let request = async {
             sleep_seconds(30).await;
-            cluster.meshes[4].wait_for_first_sync().await;
-            assert!(has_new_text(&cluster.meshes[4]));
-        };
-        let connect = async {
-            sleep_seconds(35).await;
+            let (response, wait) = time_request(&cluster.meshes[4]).await;
+            assert_eq!(response, Response::NotCurrent);
+            assert!(wait <= MAX_READ_WAIT, "wait is {wait:?}");
+            sleep_seconds(3).await;
             cluster.network.apply_fault(&LinkFault::Heal);
+            expect_current_text(&cluster.meshes[4], "new").await;
         };
-        tokio::join!(cluster.publish_template(0, "new"), request, connect)
+        tokio::join!(cluster.publish_template(0, "new"), request)
             .0
             .unwrap();
     });
@@ -307,7 +315,10 @@ fn request_after_a_start_waits_for_the_names_that_the_box_missed() {
         cluster.start_box(7).await;
         // A full sync begins with a response of 1 KB.
         (cluster.network).set_packet_filter(|packet| packet.payload.len() < 1000);
-        cluster.meshes[7].wait_for_first_sync().await;
+        assert_eq!(
+            request_model(&cluster.meshes[7], template.name()).await,
+            Response::Current
+        );
         assert_eq!(list_names(&cluster.meshes[7]), [template.name()]);
     });
 }
@@ -329,11 +340,11 @@ fn repeated_pauses_do_not_prolong_a_request() {
         let request = cluster.network.run_on_node(100, async move {
             sleep_seconds(5).await;
             let start_time = Instant::now();
-            mesh.wait_for_first_sync().await;
+            assert_eq!(request_model(&mesh, "house").await, Response::Current);
             start_time.elapsed()
         });
         let wait = tokio::join!(request, pause_repeatedly).0.unwrap();
-        assert!((1..15).contains(&wait.as_secs()), "wait is {wait:?}");
+        assert!(wait < MAX_READ_WAIT, "wait is {wait:?}");
     });
 }
 
@@ -368,12 +379,19 @@ fn of_two_restarted_boxes_only_the_one_that_missed_an_edit_refuses_requests() {
         for index in [0, 4] {
             cluster.start_box(index).await;
         }
+        // The entry passes the revocation gate, but its text does not.
         for _ in 0..3 {
-            assert!(cluster.meshes[0].wait_for_first_sync().await);
-            assert!(!cluster.meshes[4].wait_for_first_sync().await);
+            let responses = [0, 4].map(|index| request_model(&cluster.meshes[index], "house"));
+            assert_eq!(
+                futures::future::join_all(responses).await,
+                [Response::NotCurrent, Response::Refused]
+            );
         }
         cluster.start_box(1).await;
-        assert!(cluster.meshes[4].wait_for_first_sync().await);
+        assert_ne!(
+            request_model(&cluster.meshes[4], "house").await,
+            Response::Refused
+        );
         assert!(has_new_text(&cluster.meshes[4]));
     });
 }
@@ -384,7 +402,10 @@ fn box_on_a_slow_link_downloads_each_missed_template_once() {
         let mut cluster = start_idle_cluster(seed, 10).await;
         cluster.network.kill_node(9);
         for name in ["a", "b", "c", "d", "e"] {
-            let (mesh, text) = (&cluster.meshes[0], name.repeat(60_000));
+            let (mesh, text) = (
+                &cluster.meshes[0],
+                name.to_owned() + &create_random_text(59_999),
+            );
             (cluster.operator.publish_template(mesh, name, &text).await).unwrap();
         }
         // The texts take 24 s.
@@ -396,7 +417,12 @@ fn box_on_a_slow_link_downloads_each_missed_template_once() {
         });
         cluster.start_box(9).await;
         cluster.set_nearby_groups(10);
-        cluster.meshes[9].wait_for_first_sync().await;
+        let requests =
+            ["a", "b", "c", "d", "e"].map(|name| request_model(&cluster.meshes[9], name));
+        assert_eq!(
+            futures::future::join_all(requests).await,
+            [Response::Current; 5]
+        );
         assert_eq!(cluster.meshes[9].get_published_templates().len(), 6);
     });
 }

@@ -9,7 +9,9 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::cluster::create_random_text;
 use crate::cluster::{Cluster, has_template_text, run_with_seeds, sleep_seconds};
+use crate::requests::{MAX_READ_WAIT, Response, expect_current_text, request_model, time_request};
 use crate::scale::{list_nearest_peers, set_nearest_peers};
 
 /// Every box has the text "old" on flash, and has run for `running_time_s`.
@@ -26,44 +28,39 @@ async fn start_cluster(seed: u64, box_count: usize, running_time_s: u64) -> Clus
 
 /// Too long for a push, so that a box must download it.
 fn create_new_text() -> String {
-    "new ".repeat(1000)
+    create_random_text(4000)
 }
 
 /// Sends a request to each box of `indices` at once. Returns the longest wait.
 async fn expect_new_text(cluster: &Cluster, indices: impl IntoIterator<Item = usize>) -> Duration {
-    let start_time = Instant::now();
-    let requests = indices.into_iter().map(async |index| {
-        let mesh = &cluster.meshes[index];
-        mesh.wait_for_first_sync().await;
-        assert!(
-            has_template_text(mesh, &create_new_text()),
-            "box {index} has the old text after a wait of {:?}",
-            start_time.elapsed()
-        );
-    });
-    join_all(requests).await;
-    println!("the longest wait is {:?}", start_time.elapsed());
-    start_time.elapsed()
+    let text = create_new_text();
+    let requests = indices
+        .into_iter()
+        .map(|index| expect_current_text(&cluster.meshes[index], &text));
+    let wait = join_all(requests).await.into_iter().max().unwrap();
+    println!("the longest wait is {wait:?}");
+    wait
 }
 
 #[test]
 fn boxes_that_restart_together_get_the_template_that_they_missed() {
-    for (box_count, running_count, running_time_s, max_wait_ms) in [
-        (30, 29, 120, 500),
-        (30, 8, 120, 5000),
-        (30, 8, 15, 5000),
-        (30, 3, 120, 5000),
-        (60, 6, 120, 7000),
+    // Of 30 or 60 boxes, nine are a write quorum.
+    for (box_count, restarted_count, running_time_s, max_wait_ms) in [
+        (30, 1, 120, 500),
+        (30, 21, 120, 5000),
+        (30, 21, 15, 5000),
+        (60, 51, 120, 7000),
     ] {
         run_with_seeds(async |seed| {
             let mut cluster = start_cluster(seed, box_count, running_time_s).await;
-            let restarted_indices = running_count..box_count;
-            (restarted_indices.clone()).for_each(|index| cluster.network.kill_node(index));
-            // Among so many dead boxes, a confirmation can time out.
-            while (cluster.publish_template(0, &create_new_text()).await).is_err() {}
-            for index in restarted_indices.clone() {
-                cluster.start_box(index).await;
-            }
+            let (holders, mut restarted_indices) = cluster.split_write_quorum();
+            restarted_indices.truncate(restarted_count);
+            cluster.kill_boxes(&restarted_indices);
+            cluster
+                .publish_template(holders[0], &create_new_text())
+                .await
+                .unwrap();
+            cluster.start_boxes(&restarted_indices).await;
             cluster.set_nearby_groups(10);
             let wait = expect_new_text(&cluster, restarted_indices).await;
             assert!(wait.as_millis() < max_wait_ms, "wait is {wait:?}");
@@ -76,14 +73,16 @@ fn power_cut_right_after_a_confirmation_resolves_with_linear_traffic() {
     for box_count in [30, 200] {
         run_with_seeds(async |seed| {
             let mut cluster = start_cluster(seed, box_count, 120).await;
-            // Only three boxes can download the text.
-            (cluster.network)
-                .set_packet_filter(|packet| packet.destination < 3 || packet.payload.len() < 1200);
-            let submission = cluster.publish_template(0, &create_new_text()).await;
-            println!("submission is {submission:?}");
-            for index in 1..3 {
-                cluster.meshes[index].set_nearby_peers(vec![cluster.get_id(0)]);
-            }
+            // Only a write quorum can download the text.
+            let (holders, _) = cluster.split_write_quorum();
+            let (publisher, holder_count) = (holders[0], holders.len());
+            cluster.network.set_packet_filter(move |packet| {
+                holders.contains(&packet.destination) || packet.payload.len() < 1000
+            });
+            cluster
+                .publish_template(publisher, &create_new_text())
+                .await
+                .unwrap();
             sleep_seconds(30).await;
             (0..box_count).for_each(|index| cluster.network.power_off_node(index));
             cluster.network.set_packet_filter(|_| true);
@@ -93,7 +92,7 @@ fn power_cut_right_after_a_confirmation_resolves_with_linear_traffic() {
             }
             let holders =
                 (cluster.meshes.iter()).filter(|mesh| has_template_text(mesh, &create_new_text()));
-            assert_eq!(holders.count(), 3);
+            assert_eq!(holders.count(), holder_count);
             cluster.set_nearby_groups(10);
             let wait = expect_new_text(&cluster, 0..box_count).await;
             assert!(wait < Duration::from_secs(10), "wait is {wait:?}");
@@ -137,11 +136,10 @@ fn isolated_box_waits_a_minute_once_and_checks_again_when_it_hears_a_member() {
             (cluster.publish_template(0, &create_new_text()).await).unwrap();
             (cluster.network).apply_fault(&LinkFault::Partition(vec![ISOLATED]));
             cluster.start_box(ISOLATED).await;
-            for max_wait_ms in [60_000, 0] {
-                let start_time = Instant::now();
-                cluster.meshes[ISOLATED].wait_for_first_sync().await;
-                let wait = start_time.elapsed();
-                assert!(wait.as_millis() <= max_wait_ms, "wait is {wait:?}");
+            for max_wait in [Duration::from_secs(60), MAX_READ_WAIT] {
+                let (response, wait) = time_request(&cluster.meshes[ISOLATED]).await;
+                assert_eq!(response, Response::NotCurrent);
+                assert!(wait <= max_wait, "wait is {wait:?}");
             }
             assert!(cluster.meshes[ISOLATED].is_isolated());
             sleep(Duration::from_millis(100)).await;
@@ -159,14 +157,20 @@ fn running_box_neither_waits_nor_sends() {
         let cluster = start_cluster(1, 8, 120).await;
         cluster.take_packet_count();
         let start_time = Instant::now();
-        join_all(cluster.meshes.iter().map(|mesh| mesh.wait_for_first_sync())).await;
+        join_all(
+            cluster
+                .meshes
+                .iter()
+                .map(|mesh| expect_current_text(mesh, "old")),
+        )
+        .await;
         assert_eq!(start_time.elapsed(), Duration::ZERO);
         sleep_seconds(1).await;
         assert_eq!(cluster.take_packet_count(), 0);
     });
 }
 
-/// An outage of the boxes from `running_count` on, in a building of 600.
+/// An outage of all but `running_count` boxes, in a building of 600.
 #[derive(Clone, Copy, Debug)]
 struct Outage {
     seed: u64,
@@ -190,11 +194,17 @@ fn measure_outage(outage: Outage) -> (usize, Duration) {
         let mut cluster = Cluster::start(config, BOX_COUNT).await;
         set_nearest_peers(&cluster);
         sleep_seconds(120).await;
-        // With no running box, only the first 20 get the text.
-        (outage.running_count.max(20)..BOX_COUNT)
-            .for_each(|index| cluster.network.kill_node(index));
-        (cluster.publish_template(0, &create_new_text()).await).unwrap();
-        let mut restarted_indices = Vec::from_iter(outage.running_count..BOX_COUNT);
+        cluster.publish_template(0, "old").await.unwrap();
+        sleep_seconds(30).await;
+        let (holders, other_indices) = cluster.split_write_quorum();
+        let mut restarted_indices = [holders, other_indices].concat();
+        // With no running box, only a write quorum and a few others get the text.
+        cluster.kill_boxes(&restarted_indices[outage.running_count.max(20)..]);
+        cluster
+            .publish_template(restarted_indices[0], &create_new_text())
+            .await
+            .unwrap();
+        restarted_indices.drain(..outage.running_count);
         (restarted_indices.iter()).for_each(|index| cluster.network.kill_node(*index));
         restarted_indices.shuffle(&mut StdRng::seed_from_u64(outage.seed));
         restarted_indices.truncate(restarted_indices.len() - outage.dead_count);
@@ -209,7 +219,7 @@ fn measure_outage(outage: Outage) -> (usize, Duration) {
             mesh.set_nearby_peers(list_nearest_peers(&cluster, index));
             if requests.len() < outage.request_count {
                 requests.push(tokio::spawn(async move {
-                    mesh.wait_for_first_sync().await;
+                    request_model(&mesh, "house").await;
                     (
                         start_time.elapsed(),
                         has_template_text(&mesh, &create_new_text()),

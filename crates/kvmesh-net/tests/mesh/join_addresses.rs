@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 
 use crate::cluster::{Cluster, create_key_pair, has_template_text, run_with_seeds, sleep_seconds};
 use crate::delivery::start_idle_cluster;
+use crate::requests::{Response, expect_current_text, request_model};
 
 async fn start_cluster(seed: u64, box_count: usize) -> Cluster {
     let config = LinkConfig {
@@ -88,7 +89,10 @@ fn first_box_without_a_member_list_asks_its_other_join_address_before_a_request(
             cluster.network.apply_fault(&LinkFault::Partition(vec![0]));
             start_box(&mut cluster, 0, 0, &[0, 1]).await;
             let request = async {
-                cluster.meshes[0].wait_for_first_sync().await;
+                assert_eq!(
+                    request_model(&cluster.meshes[0], "house").await,
+                    Response::Current
+                );
                 assert!(has_template_text(&cluster.meshes[0], "text"));
             };
             let connect = async {
@@ -98,6 +102,36 @@ fn first_box_without_a_member_list_asks_its_other_join_address_before_a_request(
             tokio::join!(connect, request);
         });
     }
+}
+
+#[test]
+fn old_card_that_names_only_its_own_box_asks_its_other_join_address_before_a_request() {
+    run_with_seeds(async |seed| {
+        let config = LinkConfig {
+            seed,
+            ..LinkConfig::flat(6)
+        };
+        let mut cluster = Cluster::start(config, 1).await;
+        cluster.publish_template(0, "old").await.unwrap();
+        assert_eq!(cluster.list_quorum_members(), [0]);
+        let disk = cluster.network.get_disk(0);
+        let card = disk.copy_files("records/");
+        cluster.start_boxes(&[1, 2, 3, 4, 5]).await;
+        sleep_seconds(60).await;
+        cluster.publish_template(0, "new").await.unwrap();
+        cluster.network.kill_node(0);
+        disk.delete_files("records/");
+        for (path, content) in card {
+            disk.set_file(&path, content);
+        }
+        cluster.network.apply_fault(&LinkFault::Partition(vec![0]));
+        start_box(&mut cluster, 0, 0, &[0, 1]).await;
+        let connect = async {
+            sleep_seconds(10).await;
+            cluster.network.apply_fault(&LinkFault::Heal);
+        };
+        tokio::join!(connect, expect_current_text(&cluster.meshes[0], "new"));
+    });
 }
 
 #[test]
@@ -118,7 +152,10 @@ fn blank_box_whose_seed_members_are_off_asks_its_join_address_before_a_request()
         assert_eq!(seed_indices.len(), 3);
         (seed_indices.into_iter()).for_each(|index| cluster.network.kill_node(index));
         start_box(&mut cluster, 9, 9, &other_indices[..1]).await;
-        cluster.meshes[9].wait_for_first_sync().await;
+        assert_eq!(
+            request_model(&cluster.meshes[9], "house").await,
+            Response::Current
+        );
         assert!(has_template_text(&cluster.meshes[9], "text"));
     });
 }
@@ -146,7 +183,7 @@ fn new_box_at_a_join_address_gives_revoked_boxes_no_later_template() {
             start_box(&mut cluster, 0, 100, &[0, 1]).await;
             sleep_seconds(delay_s).await;
             cluster.network.apply_fault(&LinkFault::Heal);
-            cluster.meshes[0].wait_for_first_sync().await;
+            request_model(&cluster.meshes[0], "house").await;
             (cluster.wait_until([0], 60, |mesh| has_template_text(mesh, "secret"))).await;
             sleep_seconds(120).await;
             for index in [6, 7] {

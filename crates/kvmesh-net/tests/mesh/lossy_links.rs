@@ -11,7 +11,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use kvmesh_core::budget::BudgetLimit;
-use kvmesh_net::mesh::{Mesh, TemplateEdit, ViewScope};
+use kvmesh_log::templates::TemplateEdit;
+use kvmesh_net::mesh::Mesh;
 use kvmesh_platform::Socket;
 use kvmesh_platform::rate_limiter::RateLimiter;
 use kvmesh_sim::get_node_address;
@@ -20,8 +21,10 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep_until};
 
+use crate::cluster::create_random_text;
 use crate::cluster::{Cluster, has_template_text, run_with_seeds, sleep_seconds};
 use crate::delivery::start_idle_cluster;
+use crate::requests::{Response, request_model};
 
 /// Drops the share `loss` of the packets between `group` and the other boxes.
 fn set_uplink_loss(cluster: &Cluster, seed: u64, group: Range<usize>, loss: f64) {
@@ -37,7 +40,7 @@ fn block_downloads(cluster: &Cluster, first_index: usize) {
     cluster.network.set_packet_filter(move |packet| {
         packet.source >= first_index
             || packet.destination < first_index
-            || packet.payload.len() < 1200
+            || packet.payload.len() < 1000
     });
 }
 
@@ -46,7 +49,7 @@ fn running_box_gets_a_long_edit_over_a_lossy_link() {
     run_with_seeds(async |seed| {
         let cluster = start_idle_cluster(seed, 5).await;
         set_uplink_loss(&cluster, seed, 4..5, 0.5);
-        let text = "a".repeat(60_000);
+        let text = create_random_text(60_000);
         cluster.publish_template(0, &text).await.unwrap();
         let delay = (cluster.wait_until([4], 60, |mesh| has_template_text(mesh, &text))).await;
         println!("delay is {delay:?}");
@@ -58,14 +61,20 @@ fn running_box_refuses_requests_while_it_cannot_download_an_edit() {
     run_with_seeds(async |seed| {
         let cluster = start_idle_cluster(seed, 5).await;
         block_downloads(&cluster, 4);
-        let text = "a".repeat(7000);
+        let text = create_random_text(7000);
         cluster.publish_template(0, &text).await.unwrap();
         for delay_s in [50, 0, 300] {
             sleep_seconds(delay_s).await;
-            assert!(!cluster.meshes[4].wait_for_first_sync().await);
+            assert_eq!(
+                request_model(&cluster.meshes[4], "house").await,
+                Response::Refused
+            );
         }
         cluster.network.set_packet_filter(|_| true);
-        assert!(cluster.meshes[4].wait_for_first_sync().await);
+        assert_eq!(
+            request_model(&cluster.meshes[4], "house").await,
+            Response::Current
+        );
         assert!(has_template_text(&cluster.meshes[4], &text));
     });
 }
@@ -73,16 +82,16 @@ fn running_box_refuses_requests_while_it_cannot_download_an_edit() {
 #[test]
 fn group_that_starts_behind_a_lossy_link_gets_the_edit_that_it_missed() {
     run_with_seeds(async |seed| {
-        let mut cluster = start_idle_cluster(seed, 7).await;
-        (4..7).for_each(|index| cluster.network.kill_node(index));
-        let text = "a".repeat(7000);
+        let mut cluster = start_idle_cluster(seed, 8).await;
+        (5..8).for_each(|index| cluster.network.kill_node(index));
+        let text = create_random_text(7000);
         cluster.publish_template(0, &text).await.unwrap();
-        set_uplink_loss(&cluster, seed, 4..7, 0.7);
-        for index in 4..7 {
+        set_uplink_loss(&cluster, seed, 5..8, 0.7);
+        for index in 5..8 {
             cluster.start_box(index).await;
         }
-        let requests = cluster.meshes[4..].iter().map(async |mesh| {
-            assert!(mesh.wait_for_first_sync().await);
+        let requests = cluster.meshes[5..].iter().map(async |mesh| {
+            assert_eq!(request_model(mesh, "house").await, Response::Current);
             assert!(has_template_text(mesh, &text));
         });
         join_all(requests).await;
@@ -90,19 +99,22 @@ fn group_that_starts_behind_a_lossy_link_gets_the_edit_that_it_missed() {
 }
 
 #[test]
-fn group_that_cannot_download_a_missed_edit_does_not_become_current() {
-    for box_count in [7, 10] {
+fn group_that_cannot_download_a_missed_edit_refuses_requests() {
+    for (box_count, holder_count) in [(8, 5), (14, 8)] {
         run_with_seeds(async |seed| {
             let mut cluster = start_idle_cluster(seed, box_count).await;
-            (4..box_count).for_each(|index| cluster.network.kill_node(index));
-            (cluster.publish_template(0, &"a".repeat(7000)).await).unwrap();
-            block_downloads(&cluster, 4);
-            for index in 4..box_count {
+            (holder_count..box_count).for_each(|index| cluster.network.kill_node(index));
+            (cluster.publish_template(0, &create_random_text(7000)).await).unwrap();
+            block_downloads(&cluster, holder_count);
+            for index in holder_count..box_count {
                 cluster.start_box(index).await;
             }
             for _ in 0..3 {
                 sleep_seconds(45).await;
-                assert!(!cluster.meshes[6].wait_for_first_sync().await);
+                assert_eq!(
+                    request_model(&cluster.meshes[box_count - 1], "house").await,
+                    Response::Refused
+                );
             }
         });
     }
@@ -112,7 +124,7 @@ fn group_that_cannot_download_a_missed_edit_does_not_become_current() {
 fn box_that_joins_at_90_percent_loss_gets_the_templates_and_the_members() {
     run_with_seeds(async |seed| {
         let mut cluster = start_idle_cluster(seed, 6).await;
-        let text = "a".repeat(7000);
+        let text = create_random_text(7000);
         cluster.publish_template(0, &text).await.unwrap();
         set_uplink_loss(&cluster, seed, 6..7, 0.9);
         cluster.start_box(6).await;
@@ -127,12 +139,15 @@ fn box_that_joins_at_90_percent_loss_gets_the_templates_and_the_members() {
 fn request_does_not_wait_for_an_obsolete_text_of_slow_peers() {
     run_with_seeds(async |seed| {
         let mut cluster = start_idle_cluster(seed, 8).await;
-        (cluster.publish_template(0, &"a".repeat(60_000)).await).unwrap();
+        (cluster
+            .publish_template(0, &create_random_text(60_000))
+            .await)
+            .unwrap();
         sleep_seconds(30).await;
         (5..8).for_each(|index| cluster.network.kill_node(index));
         for version in 0..12 {
             (cluster
-                .publish_template(0, &format!("{version:2}").repeat(30_000))
+                .publish_template(0, &(format!("{version:2}") + &create_random_text(59_998)))
                 .await)
                 .unwrap();
         }
@@ -140,7 +155,7 @@ fn request_does_not_wait_for_an_obsolete_text_of_slow_peers() {
         let mut send_times = BTreeMap::new();
         cluster.network.set_packet_filter(move |packet| {
             let path = (packet.source, packet.destination);
-            if (packet.source < 5) == (packet.destination < 5) || packet.payload.len() < 1200 {
+            if (packet.source < 5) == (packet.destination < 5) || packet.payload.len() < 1000 {
                 return true;
             }
             let is_due =
@@ -151,51 +166,68 @@ fn request_does_not_wait_for_an_obsolete_text_of_slow_peers() {
         for index in 0..8 {
             cluster.start_box(index).await;
         }
-        assert!(cluster.meshes[0].wait_for_first_sync().await);
-    });
-}
-
-/// Drops what the first three boxes send to the others beyond `mbps`. Slow radios would instead take
-/// the airtime of all boxes.
-fn limit_uplink_rate(cluster: &Cluster, mbps: f64) {
-    let mut limiter = RateLimiter::new(BudgetLimit {
-        burst: 8000.0,
-        refill_per_s: mbps * 1e6 / 8.0,
-    });
-    cluster.network.set_packet_filter(move |packet| {
-        packet.source >= 3
-            || packet.destination < 3
-            || limiter.try_spend((), packet.payload.len() as f64)
+        assert_eq!(
+            request_model(&cluster.meshes[0], "house").await,
+            Response::Current
+        );
     });
 }
 
 #[derive(Clone, Copy, Debug)]
 enum Uplink {
+    /// Passes no chunk of a long text.
+    Blocked,
+    /// Drops what exceeds 10 kbit/s. Slow radios would instead take the airtime of all boxes.
     Slow,
     Lossy,
 }
 
-/// Confirms `text` on the first three boxes, which then serve it over `uplink` for a minute.
-async fn publish_behind_uplink(cluster: &Cluster, seed: u64, text: &str, uplink: Uplink) {
-    block_downloads(cluster, 3);
-    cluster.publish_template(0, text).await.unwrap();
-    match uplink {
-        Uplink::Slow => limit_uplink_rate(cluster, 0.01),
-        Uplink::Lossy => set_uplink_loss(cluster, seed, 0..3, 0.7),
-    }
-    sleep_seconds(60).await;
+/// Limits the link between `holders` and the other boxes.
+fn set_uplink(cluster: &Cluster, seed: u64, holders: &[usize], uplink: Uplink) {
+    let holders = holders.to_vec();
+    let mut rng = StdRng::seed_from_u64(seed);
+    let mut limiter = RateLimiter::new(BudgetLimit {
+        burst: 8000.0,
+        refill_per_s: 10_000.0 / 8.0,
+    });
+    cluster.network.set_packet_filter(move |packet| {
+        let [is_from_holder, is_to_holder] =
+            [packet.source, packet.destination].map(|index| holders.contains(&index));
+        let size_bytes = packet.payload.len();
+        is_from_holder == is_to_holder
+            || match uplink {
+                Uplink::Blocked => is_to_holder || size_bytes < 1000,
+                Uplink::Slow => is_to_holder || limiter.try_spend((), size_bytes as f64),
+                Uplink::Lossy => !rng.random_bool(0.7),
+            }
+    });
 }
 
-/// Waits as a request for the template `name` does.
-async fn accepts_request(mesh: &Mesh, name: &str) -> bool {
-    let request_time = Instant::now();
-    mesh.wait_for_first_sync().await && mesh.wait_for_pending_edit(name, request_time).await
+/// Confirms `edit` on a write quorum, which then serves its text over `uplink` for a minute.
+/// Returns that quorum and the other boxes.
+async fn edit_behind_uplink(
+    cluster: &Cluster,
+    seed: u64,
+    edit: TemplateEdit,
+    uplink: Uplink,
+) -> (Vec<usize>, Vec<usize>) {
+    let (holders, other_indices) = cluster.split_write_quorum();
+    set_uplink(cluster, seed, &holders, Uplink::Blocked);
+    let mesh = &cluster.meshes[holders[0]];
+    cluster
+        .operator
+        .edit_template(mesh, "house", edit)
+        .await
+        .unwrap();
+    set_uplink(cluster, seed, &holders, uplink);
+    sleep_seconds(60).await;
+    (holders, other_indices)
 }
 
 /// Every box that accepts a request must have `text`.
 async fn count_refusals(meshes: &[Mesh], text: &str) -> usize {
     let requests = meshes.iter().enumerate().map(async |(index, mesh)| {
-        let is_refused = !accepts_request(mesh, "house").await;
+        let is_refused = request_model(mesh, "house").await == Response::Refused;
         assert!(
             is_refused || has_template_text(mesh, text),
             "box {index} inserts a replaced text"
@@ -216,13 +248,14 @@ fn running_group_behind_a_slow_link_inserts_no_replaced_text() {
         println!("box_count is {box_count}, uplink is {uplink:?}");
         run_with_seeds(async |seed| {
             let mut cluster = start_idle_cluster(seed, box_count).await;
-            let text = "a".repeat(60_000);
-            publish_behind_uplink(&cluster, seed, &text, uplink).await;
-            cluster.start_box(box_count - 1).await;
+            let text = create_random_text(60_000);
+            let edit = TemplateEdit::Publish(text.as_str().into());
+            let (_, other_indices) = edit_behind_uplink(&cluster, seed, edit, uplink).await;
+            cluster.start_box(other_indices[1]).await;
             cluster.set_nearby_groups(10);
-            assert!(!has_template_text(&cluster.meshes[3], &text));
+            assert!(!has_template_text(&cluster.meshes[other_indices[0]], &text));
             count_refusals(&cluster.meshes, &text).await;
-            set_uplink_loss(&cluster, seed, 0..3, 0.0);
+            cluster.network.set_packet_filter(|_| true);
             assert_eq!(count_refusals(&cluster.meshes, &text).await, 0);
         });
     }
@@ -232,18 +265,31 @@ fn running_group_behind_a_slow_link_inserts_no_replaced_text() {
 fn pending_edit_blocks_only_its_template_and_only_while_a_box_holds_it() {
     run_with_seeds(async |seed| {
         let cluster = start_idle_cluster(seed, 30).await;
-        let text = "a".repeat(60_000);
-        publish_behind_uplink(&cluster, seed, &text, Uplink::Lossy).await;
-        block_downloads(&cluster, 3);
+        cluster
+            .operator
+            .publish_template(&cluster.meshes[0], "other", "text")
+            .await
+            .unwrap();
+        sleep_seconds(30).await;
+        let text = create_random_text(60_000);
+        let edit = TemplateEdit::Publish(text.as_str().into());
+        let (holders, other_indices) =
+            edit_behind_uplink(&cluster, seed, edit, Uplink::Blocked).await;
         for _ in 0..10 {
-            assert_eq!(count_refusals(&cluster.meshes, &text).await, 27);
+            assert_eq!(
+                count_refusals(&cluster.meshes, &text).await,
+                other_indices.len()
+            );
         }
-        (0..3).for_each(|index| cluster.network.kill_node(index));
-        for (name, delay_s) in [("other", 120), ("house", 125)] {
+        cluster.kill_boxes(&holders);
+        for (name, delay_s, expected) in [
+            ("other", 120, Response::Current),
+            ("house", 125, Response::NotCurrent),
+        ] {
             sleep_seconds(delay_s).await;
             let start_time = Instant::now();
-            for mesh in &cluster.meshes[3..] {
-                assert!(mesh.wait_for_pending_edit(name, start_time).await);
+            for index in &other_indices {
+                assert_eq!(request_model(&cluster.meshes[*index], name).await, expected);
             }
             assert_eq!(start_time.elapsed(), Duration::ZERO);
         }
@@ -311,7 +357,7 @@ fn revocation_is_confirmed_while_a_slow_group_downloads_a_long_edit() {
         cluster.set_nearby_groups(25);
         sleep_seconds(120).await;
         *transmit_times.lock() = Some([Instant::now(); 2]);
-        let (index, text) = (fast_indices[0], "a".repeat(60_000));
+        let (index, text) = (fast_indices[0], create_random_text(60_000));
         cluster.publish_template(index, &text).await.unwrap();
         cluster.meshes[index].catch_up().await.unwrap();
         cluster.revoke_box(index, slow_indices[10]).await;
@@ -320,20 +366,17 @@ fn revocation_is_confirmed_while_a_slow_group_downloads_a_long_edit() {
 }
 
 #[test]
-#[should_panic(expected = "text in effect is refused")]
-fn known_issue_download_of_a_staged_text_refuses_no_request() {
+fn download_of_a_staged_text_refuses_no_request() {
     run_with_seeds(async |seed| {
         let cluster = start_idle_cluster(seed, 9).await;
-        let (operator, office) = (&cluster.operator, &cluster.meshes[0]);
-        let scope = ViewScope::Template("house".into());
-        let view = operator.get_view(office, &scope).await.unwrap();
-        let edit = TemplateEdit::Stage("a".repeat(60_000).into());
-        let change = (operator.sign_template_edit(&view, "house", edit, 0)).unwrap();
-        block_downloads(&cluster, 3);
-        office.submit_change(&change.encoded).await.unwrap();
-        limit_uplink_rate(&cluster, 0.01);
-        sleep_seconds(60).await;
-        let refusal_count = count_refusals(&cluster.meshes, "old").await;
-        assert_eq!(refusal_count, 0, "text in effect is refused");
+        let edit = TemplateEdit::Stage(create_random_text(60_000).into());
+        edit_behind_uplink(&cluster, seed, edit, Uplink::Slow).await;
+        let start_time = Instant::now();
+        assert_eq!(
+            count_refusals(&cluster.meshes, "old").await,
+            0,
+            "text in effect is refused"
+        );
+        assert_eq!(start_time.elapsed(), Duration::ZERO);
     });
 }

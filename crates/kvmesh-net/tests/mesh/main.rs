@@ -17,8 +17,10 @@ mod merging;
 mod named_templates;
 mod partial_connectivity;
 mod partitions;
+mod quorum_reads;
 mod reconnection;
 mod renumbering;
+mod requests;
 mod revocation_priority;
 mod scale;
 mod sparse_groups;
@@ -225,7 +227,7 @@ fn old_disk_catches_up_and_cannot_roll_back() {
         cluster.start_box(5).await;
         assert!(has_template_text(&cluster.meshes[5], "first"));
         publish_body(&cluster.meshes[5], "after the restart");
-        cluster.meshes[5].wait_for_first_sync().await;
+        requests::request_model(&cluster.meshes[5], "house").await;
         assert!(has_template_text(&cluster.meshes[5], "third"));
         cluster.publish_template(5, "fourth").await.unwrap();
         let is_current = |mesh: &Mesh| {

@@ -815,7 +815,10 @@ fn request_after_a_start_waits_for_the_withdrawal_of_a_name_that_shares_a_slot()
             cluster.start_box(5).await;
             // A full sync begins with a response of 1 KB.
             (cluster.network).set_packet_filter(|packet| packet.payload.len() < 1000);
-            assert!(cluster.meshes[5].wait_for_first_sync().await);
+            assert_eq!(
+                cluster.meshes[5].wait_for_template("house", true).await,
+                Ok(true)
+            );
             assert_eq!(find_text(&cluster.meshes[5], name), None);
             cluster.network.set_packet_filter(|_| true);
             sleep_seconds(30).await;

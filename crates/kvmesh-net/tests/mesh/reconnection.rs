@@ -1,34 +1,55 @@
-//! Running boxes that reach only one distant member, after an outage or a change of addresses.
+//! Running boxes that reach only distant members, after an outage or a change of addresses.
 
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use futures::future::join_all;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_sim::{LinkConfig, LinkFault, get_node_address, run_simulation};
-use tokio::time::Instant;
 
 use crate::cluster::{Cluster, has_template_text, sleep_seconds};
 use crate::delivery::RenumberedSocket;
+use crate::requests::{MAX_READ_WAIT, Response, expect_current_text, request_model, time_request};
 
 const GROUP_SIZE: usize = 10;
-const CUT_OFF_INDICES: [usize; 5] = [15, 25, 35, 45, 55];
 
-/// Returns 30 s after the boxes `CUT_OFF_INDICES`, which missed an edit, can reach the last box.
-async fn reconnect_to_last_box(cluster: &Cluster, outage_s: u64, text: &str) {
-    let is_cut_off = |index: usize| CUT_OFF_INDICES.contains(&index);
-    (cluster.network).set_packet_filter(move |packet| {
+/// Cuts off five boxes outside the quorum during an edit. Returns them 30 s after they can reach the
+/// boxes `reachable_indices`.
+async fn reconnect_to_boxes(
+    cluster: &Cluster,
+    reachable_indices: Vec<usize>,
+    outage_s: u64,
+    text: &str,
+) -> [usize; 5] {
+    let cut_off_indices = select_cut_off_boxes(cluster);
+    let is_cut_off = move |index: usize| cut_off_indices.contains(&index);
+    cluster.network.set_packet_filter(move |packet| {
         !is_cut_off(packet.source) && !is_cut_off(packet.destination)
     });
     cluster.publish_template(0, text).await.unwrap();
     sleep_seconds(outage_s).await;
-    let last_index = cluster.meshes.len() - 1;
     cluster.network.set_packet_filter(move |packet| {
         let ends = [packet.source, packet.destination];
-        !ends.into_iter().any(is_cut_off) || ends.contains(&last_index)
+        !ends.into_iter().any(is_cut_off)
+            || ends.iter().any(|index| reachable_indices.contains(index))
     });
     sleep_seconds(30).await;
+    cut_off_indices
+}
+
+/// One from each of five groups.
+fn select_cut_off_boxes(cluster: &Cluster) -> [usize; 5] {
+    let members = cluster.list_quorum_members();
+    [15, 25, 35, 45, 55].map(|start| (start..).find(|index| !members.contains(index)).unwrap())
+}
+
+/// The quorum members outside the groups of those boxes.
+fn list_distant_quorum_members(cluster: &Cluster) -> Vec<usize> {
+    let mut members = cluster.list_quorum_members();
+    members.retain(|index| !(GROUP_SIZE..6 * GROUP_SIZE).contains(index));
+    members
 }
 
 async fn start_cluster(box_count: usize) -> Cluster {
@@ -39,44 +60,59 @@ async fn start_cluster(box_count: usize) -> Cluster {
     cluster
 }
 
-async fn check_requests_after_outages(cluster: &Cluster) {
-    for outage_s in [45, 150] {
-        let text = format!("after {outage_s} s");
-        reconnect_to_last_box(cluster, outage_s, &text).await;
-        join_all(CUT_OFF_INDICES.map(async |index| {
-            let (mesh, start_time) = (&cluster.meshes[index], Instant::now());
-            let is_admitted = mesh.wait_for_first_sync().await;
-            println!("box {index} waited {:?}", start_time.elapsed());
-            assert!(
-                has_template_text(mesh, &text),
-                "box {index} has a replaced text"
-            );
-            assert!(is_admitted, "box {index} refused the request");
-        }))
-        .await;
-        cluster.network.set_packet_filter(|_| true);
-        sleep_seconds(120).await;
-    }
-}
-
 #[test]
-fn request_gets_the_edit_that_only_one_distant_member_can_deliver() {
+fn box_that_reaches_only_one_distant_member_marks_a_replaced_text() {
     for box_count in [100, 200] {
         run_simulation(async {
-            check_requests_after_outages(&start_cluster(box_count).await).await
+            let cluster = start_cluster(box_count).await;
+            for outage_s in [45, 150] {
+                let text = format!("after {outage_s} s");
+                let indices =
+                    reconnect_to_boxes(&cluster, vec![box_count - 1], outage_s, &text).await;
+                for (response, wait) in
+                    join_all(indices.map(|index| time_request(&cluster.meshes[index]))).await
+                {
+                    assert_eq!(response, Response::NotCurrent);
+                    assert!(wait <= MAX_READ_WAIT, "wait is {wait:?}");
+                }
+                cluster.network.set_packet_filter(|_| true);
+                join_all(indices.map(|index| expect_current_text(&cluster.meshes[index], &text)))
+                    .await;
+                sleep_seconds(120).await;
+            }
         });
     }
 }
 
 #[test]
-fn box_with_sharing_off_finds_a_distant_member_without_a_request() {
+fn request_gets_the_edit_that_only_one_distant_quorum_member_can_deliver() {
+    for box_count in [100, 200] {
+        run_simulation(async {
+            let cluster = start_cluster(box_count).await;
+            let member = list_distant_quorum_members(&cluster).pop().unwrap();
+            for index in reconnect_to_boxes(&cluster, vec![member], 150, "new").await {
+                assert_eq!(
+                    request_model(&cluster.meshes[index], "house").await,
+                    Response::NotCurrent
+                );
+                assert!(
+                    has_template_text(&cluster.meshes[index], "new"),
+                    "box {index} has a replaced text"
+                );
+            }
+        });
+    }
+}
+
+#[test]
+fn box_with_sharing_off_finds_a_distant_quorum_member_without_a_request() {
     run_simulation(async {
         let cluster = start_cluster(100).await;
-        for index in CUT_OFF_INDICES {
+        for index in select_cut_off_boxes(&cluster) {
             cluster.meshes[index].currency().enable_eager_reads();
         }
-        reconnect_to_last_box(&cluster, 150, "new").await;
-        for index in CUT_OFF_INDICES {
+        let member = list_distant_quorum_members(&cluster).pop().unwrap();
+        for index in reconnect_to_boxes(&cluster, vec![member], 150, "new").await {
             assert!(
                 has_template_text(&cluster.meshes[index], "new"),
                 "box {index} is late"
@@ -86,21 +122,30 @@ fn box_with_sharing_off_finds_a_distant_member_without_a_request() {
 }
 
 #[test]
-fn requests_to_a_box_that_stays_isolated_share_one_short_search() {
+fn requests_to_a_box_that_stays_isolated_do_not_make_it_ask_all_members() {
     const ISOLATED: usize = 15;
     run_simulation(async {
-        let cluster = start_cluster(60).await;
-        (cluster.network)
-            .set_packet_filter(|packet| ![packet.source, packet.destination].contains(&ISOLATED));
+        let cluster = start_cluster(100).await;
+        let destinations = Arc::new(Mutex::new(BTreeSet::new()));
+        let filter_destinations = destinations.clone();
+        cluster.network.set_packet_filter(move |packet| {
+            filter_destinations
+                .lock()
+                .extend((packet.source == ISOLATED).then_some(packet.destination));
+            ![packet.source, packet.destination].contains(&ISOLATED)
+        });
         sleep_seconds(120).await;
-        let start_time = Instant::now();
-        for _ in 0..10 {
-            assert!(cluster.meshes[ISOLATED].wait_for_first_sync().await);
+        destinations.lock().clear();
+        for _ in 0..5 {
+            let (response, wait) = time_request(&cluster.meshes[ISOLATED]).await;
+            assert_eq!(response, Response::NotCurrent);
+            assert!(wait <= MAX_READ_WAIT, "wait is {wait:?}");
         }
-        let wait = start_time.elapsed();
+        // The quorum, the neighbors, the links, and the periodic comparisons.
+        let destination_count = destinations.lock().len();
         assert!(
-            (Duration::from_secs(1)..Duration::from_secs(2)).contains(&wait),
-            "wait is {wait:?}"
+            destination_count < 45,
+            "destination_count is {destination_count}"
         );
     });
 }

@@ -1,6 +1,7 @@
 //! Two small groups that reconnect while all other members are off.
 
-use futures::future::join_all;
+use kvmesh_log::templates::TemplateEdit;
+use kvmesh_net::operator::fetch_snapshot;
 use kvmesh_sim::{LinkConfig, run_simulation};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -39,28 +40,35 @@ fn check_sparse_groups(box_count: usize, seed: u64) {
         };
         separate_groups(true);
         sleep_seconds(100).await;
-        let publications = (indices.chunks(TRIAL_BOX_COUNT))
-            .map(|trial| cluster.publish_template(trial[0], "new"));
-        let results = join_all(publications).await;
-        sleep_seconds(45).await;
+        // No group has a quorum, so its edit is saved but not confirmed.
+        for trial in indices.chunks(TRIAL_BOX_COUNT) {
+            let mesh = &cluster.meshes[trial[0]];
+            let snapshot = fetch_snapshot(mesh).await.unwrap();
+            let edit = TemplateEdit::Publish("new".into());
+            let change = cluster
+                .operator
+                .sign_edit(&snapshot, "house", edit)
+                .unwrap();
+            mesh.log()
+                .append(&change.entries, &change.blobs)
+                .await
+                .unwrap();
+        }
+        sleep_seconds(105).await;
         separate_groups(false);
-        let confirmed_trials = (indices.chunks(TRIAL_BOX_COUNT).zip(results))
-            .filter_map(|(trial, result)| result.is_ok().then_some(trial));
-        let confirmed_indices = Vec::from_iter(confirmed_trials.flatten().copied());
-        assert!(2 * confirmed_indices.len() > indices.len());
         sleep_seconds(30).await;
-        join_all(confirmed_indices.into_iter().map(async |index| {
+        for index in indices {
             let mesh = &cluster.meshes[index];
-            // A box with a tripped circuit breaker searches only for a request.
+            // A box with a tripped circuit breaker searches no further, and marks its answers.
             if box_count >= 200 && mesh.is_isolated() {
-                mesh.wait_for_first_sync().await;
+                assert!(!mesh.currency().is_current());
+                continue;
             }
             assert!(
                 has_template_text(mesh, "new"),
                 "box {index} of {box_count} lacks the edit"
             );
-        }))
-        .await;
+        }
     });
 }
 

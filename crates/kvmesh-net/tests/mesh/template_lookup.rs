@@ -8,10 +8,15 @@ use kvmesh_sim::{LinkConfig, run_simulation};
 use tokio::time::Instant;
 
 use crate::cluster::{Cluster, has_template_text, run_with_seeds, sleep_seconds};
+use crate::requests::{Response, expect_current_text, request_model};
 
-async fn assert_lookups_succeed(cluster: &Cluster, is_present: impl Fn(&Mesh) -> bool + Copy) {
+async fn assert_lookups_succeed(
+    cluster: &Cluster,
+    name: &str,
+    is_present: impl Fn(&Mesh) -> bool + Copy,
+) {
     let lookups = cluster.meshes.iter().map(|mesh| async move {
-        (mesh.wait_for_recent_publication(Instant::now(), || is_present(mesh))).await;
+        request_model(mesh, name).await;
         usize::from(!is_present(mesh))
     });
     let failure_count: usize = join_all(lookups).await.into_iter().sum();
@@ -31,11 +36,17 @@ fn request_finds_a_first_name_and_publication_in_a_large_mesh() {
         let text: String = (0..40)
             .map(|part| blake3::hash(&[part]).to_string())
             .collect();
-        (cluster.meshes[0].name_template("recipes", &text).await).unwrap();
-        assert_lookups_succeed(&cluster, |mesh| !mesh.list_named_templates().is_empty()).await;
+        let template = cluster.meshes[0]
+            .name_template("recipes", &text)
+            .await
+            .unwrap();
+        assert_lookups_succeed(&cluster, template.name(), |mesh| {
+            !mesh.list_named_templates().is_empty()
+        })
+        .await;
         sleep_seconds(120).await;
         cluster.publish_template(0, &text).await.unwrap();
-        assert_lookups_succeed(&cluster, |mesh| has_template_text(mesh, &text)).await;
+        assert_lookups_succeed(&cluster, "house", |mesh| has_template_text(mesh, &text)).await;
     });
 }
 
@@ -55,11 +66,17 @@ fn outdated_peer_with_many_withheld_templates_delays_no_later_request() {
             for index in [0, 4] {
                 cluster.start_box(index).await;
             }
-            assert!(cluster.meshes[0].wait_for_first_sync().await);
+            assert_eq!(
+                request_model(&cluster.meshes[0], "house").await,
+                Response::NotCurrent
+            );
             for _ in 0..10 {
                 sleep_seconds(45).await;
                 let start_time = Instant::now();
-                assert!(cluster.meshes[0].wait_for_first_sync().await);
+                assert_eq!(
+                    request_model(&cluster.meshes[0], "house").await,
+                    Response::NotCurrent
+                );
                 let delay = start_time.elapsed();
                 assert!(
                     delay < Duration::from_secs(5),
@@ -84,9 +101,6 @@ fn request_to_a_successor_at_the_only_join_address_waits_for_the_merge() {
         cluster.network.get_disk(0).delete_files("");
         let platform = cluster.network.start_node(0);
         let mesh = (cluster.start_on_platform(&platform, 100, &cluster.invitation)).await;
-        let (request_time, is_present) = (Instant::now(), || has_template_text(&mesh, "rules"));
-        assert!(mesh.wait_for_first_sync().await);
-        (mesh.wait_for_recent_publication(request_time, is_present)).await;
-        assert!(is_present());
+        expect_current_text(&mesh, "rules").await;
     });
 }

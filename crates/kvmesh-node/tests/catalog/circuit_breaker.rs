@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use kvmesh_core::identity::KeyPair;
 use kvmesh_sim::{HwmpConfig, LinkConfig, LinkFault, run_simulation};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::cluster::{Cluster, PROMISED_DELAY_S, create_operator, sleep_seconds};
 
@@ -158,17 +160,21 @@ fn check_scattered_boxes(box_count: usize, select_side: fn(&Cluster) -> Vec<usiz
 }
 
 #[test]
-#[should_panic(expected = "the edit is late")]
-fn known_issue_box_that_reconnects_to_a_few_distant_members_gets_an_edit() {
+fn box_that_reconnects_to_a_few_distant_members_inserts_no_replaced_text_unmarked() {
     run_simulation(async {
         let cluster = start_idle_cluster(BOX_COUNT).await;
+        let (operator, mesh) = (create_operator(), &cluster.nodes[0].mesh);
+        operator
+            .publish_template(mesh, "house", "old")
+            .await
+            .unwrap();
+        sleep_seconds(240).await;
         let is_cut_off = |index: usize| index < 100 && index % 10 == 5;
         (cluster.network).set_packet_filter(move |packet| {
             !is_cut_off(packet.source) && !is_cut_off(packet.destination)
         });
-        let (operator, mesh) = (create_operator(), &cluster.nodes[0].mesh);
         operator
-            .publish_template(mesh, "house", "text")
+            .publish_template(mesh, "house", "new")
             .await
             .unwrap();
         sleep_seconds(45).await;
@@ -177,18 +183,34 @@ fn known_issue_box_that_reconnects_to_a_few_distant_members_gets_an_edit() {
             !ends.into_iter().any(is_cut_off) || ends.iter().any(|index| *index >= BOX_COUNT - 10)
         });
         sleep_seconds(PROMISED_DELAY_S).await;
-        let late_nodes =
-            (cluster.nodes.iter()).filter(|node| node.mesh.get_published_templates().is_empty());
-        assert_eq!(late_nodes.count(), 0, "the edit is late");
+        let request_template = async |index: usize| {
+            let (mesh, start_time) = (&cluster.nodes[index].mesh, Instant::now());
+            let is_current = mesh.wait_for_template("house", false).await.unwrap();
+            assert!(start_time.elapsed() <= Duration::from_secs(2));
+            let has_edit = mesh.get_published_templates()[0].text.as_deref() == Some("new");
+            assert!(
+                has_edit || !is_current,
+                "box {index} inserts a replaced text unmarked"
+            );
+            has_edit
+        };
+        join_all((0..BOX_COUNT).map(request_template)).await;
+        cluster.network.set_packet_filter(|_| true);
+        let results = join_all((0..BOX_COUNT).map(request_template)).await;
+        assert_eq!(results, [true; BOX_COUNT]);
     });
 }
 
-/// A request makes its box ask all members, whose path discoveries delay those of its neighbors.
 #[test]
-#[should_panic(expected = "catalogs are late")]
-fn known_issue_catalogs_are_current_after_an_outage_with_requests_for_templates() {
+fn catalogs_are_current_after_an_outage_with_requests_for_templates() {
     run_simulation(async {
         let cluster = start_idle_cluster(BOX_COUNT).await;
+        let (operator, mesh) = (create_operator(), &cluster.nodes[0].mesh);
+        operator
+            .publish_template(mesh, "house", "text")
+            .await
+            .unwrap();
+        sleep_seconds(30).await;
         (cluster.network).enable_path_discovery(HwmpConfig::PRESCRIBED);
         let boxes = Vec::from_iter(0..BOX_COUNT);
         (cluster.network).apply_fault(&LinkFault::PowerOff(boxes.clone()));
@@ -198,7 +220,7 @@ fn known_issue_catalogs_are_current_after_an_outage_with_requests_for_templates(
             let mesh = cluster.nodes[index].mesh.clone();
             tokio::spawn(async move {
                 tokio::time::sleep(Duration::from_millis(200) * order as u32).await;
-                mesh.wait_for_first_sync().await
+                mesh.wait_for_template("house", false).await
             });
         }
         sleep_seconds(2).await;

@@ -142,7 +142,10 @@ fn request_after_a_start_waits_for_a_long_name_that_shares_a_slot() {
             cluster.network.apply_fault(&LinkFault::Heal);
             sleep_seconds(300).await;
             cluster.start_box(index).await;
-            assert!(cluster.meshes[index].wait_for_first_sync().await);
+            assert_eq!(
+                cluster.meshes[index].wait_for_template("house", true).await,
+                Ok(true)
+            );
             for name in &names {
                 assert!(find_text(&cluster.meshes[index], name).is_some(), "{name}");
             }
