@@ -150,6 +150,23 @@ impl Operator {
         Ok(SignedChange { encoded, version })
     }
 
+    /// Extends `trusted_boxes` if none of them can sign the state of most boxes of `members_view`.
+    /// `list_unreachable_boxes` is called only if the box of that view cannot sign it.
+    pub fn add_substitute_origins(
+        &self,
+        members_view: &MeshView,
+        trusted_boxes: &mut Vec<NodeId>,
+        list_unreachable_boxes: impl FnOnce() -> Vec<NodeId>,
+    ) {
+        let substitutes =
+            self.select_substitute_origins(members_view, trusted_boxes, list_unreachable_boxes);
+        if !substitutes.is_empty() {
+            // A repetition of the first box marks those that the next edit does not inherit.
+            trusted_boxes.push(members_view.box_id);
+            trusted_boxes.extend(substitutes);
+        }
+    }
+
     /// Returns members with the most common fingerprint, unless one of `trusted_boxes` has it.
     /// A box with sharing off has a fingerprint of its own.
     fn select_substitute_origins(

@@ -98,7 +98,9 @@ pub fn sign_edit(
         .into_iter()
         .flatten()
         .map(|entry| entry.body().version);
-    let version = versions.fold(request.last_signed_version, u64::max) + 1;
+    let version = versions
+        .fold(request.last_signed_version, u64::max)
+        .saturating_add(1);
     let create_text = |blob| Value::Text {
         blob,
         trusted_boxes: request.trusted_boxes.clone(),

@@ -69,6 +69,13 @@ impl<'a> TemplateHistory<'a> {
         &self.revisions
     }
 
+    /// Iterates over the entries of both keys that no other supersedes.
+    pub fn iter_heads(&self) -> impl Iterator<Item = &'a Arc<Entry>> {
+        get_keys(self.name)
+            .into_iter()
+            .flat_map(|key| self.register.list_heads(&key))
+    }
+
     /// Returns the highest version, which may be that of a concurrent edit that is not in effect.
     pub fn get_latest_version(&self) -> u64 {
         let versions = self.revisions.iter().map(|revision| revision.id.version);
@@ -182,7 +189,7 @@ impl<'a> TemplateHistory<'a> {
         // Releases before 0.5.0 stored a backup of a replaced text, and no record of its removal.
         let is_backup = revision.entry.is_imported() && revision.id.nonce_prefix == Some(0);
         revision.get_text_ref() != successor.get_text_ref()
-            || (is_backup && !self.is_unchanged_version(revision.id.version + 1))
+            || (is_backup && !self.is_unchanged_version(revision.id.version.saturating_add(1)))
     }
 
     /// Whether the stored revisions from `version` on all have the same texts.
@@ -241,7 +248,7 @@ impl<'a> TemplateHistory<'a> {
     fn check_staging_base(&self, staging: &Revision) -> Result<(), HistoryError> {
         let base_version = staging.text.map_or(0, |entry| entry.body().version);
         let is_missing = |version: &u64| self.select_revisions((*version).into()).next().is_none();
-        match (base_version + 1..staging.id.version).rfind(is_missing) {
+        match (base_version.saturating_add(1)..staging.id.version).rfind(is_missing) {
             Some(version) => Err(self.create_incomplete_error(version.into())),
             None => Ok(()),
         }
@@ -313,7 +320,8 @@ impl<'a> TemplateHistory<'a> {
         let is_proof = |revision: &Revision| {
             revision.entry.is_imported()
                 && ((revision.id.version == version && revision.staged_text.is_some())
-                    || (revision.id.version + 1 == version && revision.text.is_none()))
+                    || (revision.id.version.checked_add(1) == Some(version)
+                        && revision.text.is_none()))
         };
         self.revisions.iter().any(is_proof)
             || self.iter_notes().any(|(_, note)| {

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use kvmesh_core::identity::NodeId;
 use serde::{Deserialize, Serialize};
 
+use crate::blob::TextBlob;
 use crate::entry::{Entry, Key, NameHash, Value};
 use crate::register::Register;
 pub use edit::{
@@ -96,6 +97,21 @@ impl<'a> TemplateEntries<'a> {
     /// Whether the template is removed, or was never published.
     pub fn is_empty(&self) -> bool {
         self.text.is_none() && self.staged_text.is_none()
+    }
+
+    /// Takes the contents of the two entries. Returns `None` if there is neither.
+    pub fn assemble_template(
+        &self,
+        text: Option<&TextBlob>,
+        staged_text: Option<&TextBlob>,
+    ) -> Option<PublishedTemplate> {
+        Some(PublishedTemplate {
+            name: text.or(staged_text)?.name.clone(),
+            version: self.version,
+            text: text.map(|blob| blob.text.clone()),
+            staged_text: staged_text.map(|blob| blob.text.clone()),
+            trusted_boxes: self.list_trusted_boxes(),
+        })
     }
 
     /// Returns the boxes that the later of the two entries trusts, and then those of the other.

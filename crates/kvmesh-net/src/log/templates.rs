@@ -71,13 +71,7 @@ impl Log {
             TemplateEntries::select_available(register, name, |entry| find_text(entry).is_some());
         let [text, staged_text] =
             [entries.text, entries.staged_text].map(|entry| find_text(entry?));
-        Some(PublishedTemplate {
-            name: text.or(staged_text)?.name.clone(),
-            version: entries.version,
-            text: text.map(|blob| blob.text.clone()),
-            staged_text: staged_text.map(|blob| blob.text.clone()),
-            trusted_boxes: entries.list_trusted_boxes(),
-        })
+        entries.assemble_template(text, staged_text)
     }
 
     fn remove_revoked_boxes(&self, template: &mut PublishedTemplate) {

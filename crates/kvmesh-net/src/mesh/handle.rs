@@ -8,10 +8,10 @@ use bytes::Bytes;
 use kvmesh_control::reconcile::Message;
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::{NodeId, PublicKey};
+use kvmesh_log::templates::PublishedTemplate;
 use kvmesh_platform::Platform;
 use kvmesh_records::{
-    Content, Member, MemberRecord, MemberTopic, MeshError, PublishedTemplate, Storage, Topic,
-    Urgency,
+    Content, Member, MemberRecord, MemberTopic, MeshError, Storage, Topic, Urgency,
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc;
@@ -112,14 +112,7 @@ impl Mesh {
 
     /// In name order.
     pub fn get_published_templates(&self) -> Vec<PublishedTemplate> {
-        let state = self.lock_state();
-        let mut templates = state.records.get_templates();
-        for template in &mut templates {
-            template
-                .trusted_boxes
-                .retain(|id| !state.records.is_revoked(id));
-        }
-        templates
+        self.log().get_published_templates()
     }
 
     pub fn get_records(&self, topic: MemberTopic) -> Vec<MemberRecord> {

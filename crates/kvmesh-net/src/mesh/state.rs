@@ -323,13 +323,8 @@ impl State {
         self.removed_peers.push(peer);
         self.schedule_link_selection();
         self.notify_subscribers(MeshChange::Member(peer));
-        if self
-            .records
-            .iter_templates()
-            .any(|template| template.trusted_boxes.contains(&peer))
-        {
-            self.notify_subscribers(MeshChange::PublishedTemplates);
-        }
+        // A revoked box is no longer trusted.
+        self.notify_subscribers(MeshChange::PublishedTemplates);
     }
 
     pub fn notify_subscribers(&mut self, change: MeshChange) {

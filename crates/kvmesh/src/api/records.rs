@@ -16,8 +16,7 @@ use super::json_limits::check_count;
 use super::{ApiError, Server};
 use crate::model::check_context;
 use crate::operator::messages::{
-    COMMAND_PATH, CommandMessage, PREVIEW_PATH, Preview, PreviewRequest, VIEW_PATH, ViewRequest,
-    ViewResponse,
+    COMMAND_PATH, CommandMessage, PREVIEW_PATH, Preview, PreviewRequest,
 };
 
 /// Room for the chat format, a short question and a short answer.
@@ -27,7 +26,6 @@ const MAX_LISTED_LABEL_COUNT: usize = 10;
 
 pub fn create_router() -> Router<Arc<Server>> {
     Router::new()
-        .route(VIEW_PATH, post(export_view))
         .route(COMMAND_PATH, post(answer_command))
         .route(PREVIEW_PATH, post(preview_edit))
 }
@@ -52,23 +50,6 @@ pub(super) fn convert_error(error: MeshError) -> ApiError {
         _ => "",
     };
     ApiError::new(status, format!("{error}{advice}"))
-}
-
-async fn export_view(
-    State(server): State<Arc<Server>>,
-    JsonBody(request): JsonBody<ViewRequest>,
-) -> Result<Json<ViewResponse>, ApiError> {
-    let mesh = get_mesh(&server)?;
-    if request.requires_catch_up {
-        mesh.catch_up()
-            .await
-            .map_err(|error| convert_error(error.into()))?;
-    }
-    Ok(Json(ViewResponse {
-        operator: mesh.operator_key(),
-        retains_revisions: true,
-        view_hex: hex::encode(mesh.export_view(&request.scope)),
-    }))
 }
 
 async fn answer_command(

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use kvmesh_core::identity::{KeyPair, PublicKey};
-use kvmesh_net::mesh::{KnownMembers, MeshView, RevisionId, SignedChange};
+use kvmesh_net::mesh::{KnownMembers, MeshView, SignedChange};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -19,9 +19,6 @@ use crate::text_file::{read_text_file, replace_text_file};
 
 const MAX_FILE_BYTES: u64 = 16 << 20;
 const VERSIONS_EXTENSION: &str = "versions";
-const REVISIONS_EXTENSION: &str = "revisions";
-/// Of one template.
-const MAX_REVISION_COUNT: usize = 100;
 const UNCONFIRMED_EXTENSION: &str = "unconfirmed";
 const INVITATIONS_EXTENSION: &str = "invitations";
 const MEMBERS_EXTENSION: &str = "members";
@@ -38,8 +35,6 @@ const SINGLE_COPY_EXTENSION: &str = "single-copy";
 pub struct UnconfirmedEdit {
     pub command: String,
     pub version: u64,
-    /// The box's version when the edit was planned. Absent in the files of 0.2.0.
-    pub base_version: Option<u64>,
     /// The text that it puts into effect or stages. `None` removes the template.
     pub text: Option<Arc<str>>,
     #[serde(default)]
@@ -110,30 +105,9 @@ impl Journal {
         Ok(())
     }
 
-    /// Returns 0 if this computer has signed no version of `name`.
+    /// Returns the last version of `name` that a release up to 0.7.0 has signed here, or 0.
     pub fn load_signed_version(&self, name: &str) -> anyhow::Result<u64> {
         Ok(self.load_entry(VERSIONS_EXTENSION, name)?.unwrap_or(0))
-    }
-
-    pub fn save_signed_version(&self, name: &str, version: u64) -> anyhow::Result<()> {
-        self.save_entry(VERSIONS_EXTENSION, name, Some(version))
-    }
-
-    /// Oldest first.
-    pub fn load_signed_revisions(&self, name: &str) -> anyhow::Result<Vec<RevisionId>> {
-        let ids: Option<Vec<String>> = self.load_entry(REVISIONS_EXTENSION, name)?;
-        Ok(ids.iter().flatten().flat_map(|id| id.parse()).collect())
-    }
-
-    pub fn save_signed_revision(&self, name: &str, id: RevisionId) -> anyhow::Result<()> {
-        self.update_file(
-            REVISIONS_EXTENSION,
-            |entries: &mut BTreeMap<String, Vec<String>>| {
-                let ids = entries.entry(name.to_owned()).or_default();
-                ids.push(id.to_string());
-                ids.drain(..ids.len().saturating_sub(MAX_REVISION_COUNT));
-            },
-        )
     }
 
     pub fn load_unconfirmed_edit(&self, name: &str) -> anyhow::Result<Option<UnconfirmedEdit>> {

@@ -1,14 +1,12 @@
 //! The HTTP requests by which commands read a box's records and change them.
 
-use anyhow::Context;
 use bytes::Bytes;
 use futures::executor::block_on;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_log::BlobRef;
-use kvmesh_net::mesh::{MeshView, ViewScope};
 use kvmesh_net::operator::{self, ChangeError, ChangeTarget, Request, Response, Snapshot};
 
-use super::messages::{COMMAND_PATH, CommandMessage, VIEW_PATH, ViewRequest, ViewResponse};
+use super::messages::{COMMAND_PATH, CommandMessage};
 use crate::client::Client;
 use crate::terminal::sanitize_text;
 
@@ -43,30 +41,4 @@ pub fn fetch_snapshot(client: &Client) -> anyhow::Result<Snapshot> {
 /// Returns `None` if the box lacks `blob`.
 pub fn fetch_blob(client: &Client, blob: &BlobRef) -> anyhow::Result<Option<Bytes>> {
     Ok(block_on(operator::fetch_blob(client, blob))?)
-}
-
-/// Returns the box's records as they are, which works while its peers are down.
-pub fn fetch_view(client: &Client, scope: ViewScope) -> anyhow::Result<MeshView> {
-    Ok(fetch_records(client, [scope], false)?.0)
-}
-
-/// Returns the view of all `scopes`, and [`ViewResponse::retains_revisions`].
-pub fn fetch_records(
-    client: &Client,
-    scopes: impl IntoIterator<Item = ViewScope>,
-    mut requires_catch_up: bool,
-) -> anyhow::Result<(MeshView, bool)> {
-    let (mut last_response, mut views) = (None, Vec::new());
-    for scope in scopes {
-        let request = ViewRequest {
-            scope,
-            requires_catch_up: std::mem::take(&mut requires_catch_up),
-        };
-        let response: ViewResponse = client.exchange_json(VIEW_PATH, &request)?;
-        views.push(hex::decode(&response.view_hex)?);
-        last_response = Some(response);
-    }
-    let response = last_response.context("no scope was requested")?;
-    let view = MeshView::decode(response.operator, &MeshView::concatenate(views))?;
-    Ok((view, response.retains_revisions))
 }

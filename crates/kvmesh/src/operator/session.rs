@@ -17,7 +17,6 @@ use super::journal::{Journal, warn_if_unsaved};
 use super::progress::wait_for_quorum;
 use super::replica::Replica;
 use super::requests::{fetch_blob, fetch_snapshot};
-use super::template_view::TemplateView;
 use crate::client::Client;
 use crate::status::ProblemKind;
 use crate::terminal::Confirmation;
@@ -204,12 +203,6 @@ impl OperatorSession {
             None => fetch_blob(&self.client, blob),
             bytes => Ok(bytes),
         }
-    }
-
-    /// Returns the template `name` after a catch-up.
-    pub fn fetch_template(&self, name: &str) -> anyhow::Result<TemplateView> {
-        self.read_quorum(&[])?;
-        TemplateView::fetch(&self.client, name, false)
     }
 
     /// Polls every box. If that fails, returns no ID, because the result affects only speed.

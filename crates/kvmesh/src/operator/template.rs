@@ -5,16 +5,17 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Subcommand;
-use kvmesh_net::mesh::{MeshView, NAME_SEPARATOR, RevisionId, TemplateHistory, ViewScope};
+use kvmesh_log::templates::RevisionId;
+use kvmesh_net::mesh::NAME_SEPARATOR;
 use serde_json::json;
 
-use super::requests::fetch_view;
+use super::requests::{fetch_blob, fetch_snapshot};
 use super::template_edit::{
     EditOptions, edit_template, remove_named_template, republish_templates,
 };
 use super::template_plan::Action;
-use super::template_view::TemplateView;
-use crate::client::ClientOptions;
+use super::template_view::{TemplateSource, TemplateView};
+use crate::client::{Client, ClientOptions};
 use crate::commands::{naming, share};
 use crate::template_file::{choose_template_name, read_template_file};
 use crate::terminal::{Output, format_table};
@@ -159,6 +160,15 @@ pub fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
     }
 }
 
+/// Returns the box's entries as they are, which works while its peers are down.
+fn fetch_source(client: &Client) -> anyhow::Result<TemplateSource<'_>> {
+    let snapshot = fetch_snapshot(client)?;
+    let operator = snapshot.members_view.operator;
+    Ok(TemplateSource::new(snapshot.register, operator, |blob| {
+        fetch_blob(client, blob)
+    }))
+}
+
 fn list_templates(
     counts_adoption: bool,
     includes_shared_json: bool,
@@ -169,9 +179,22 @@ fn list_templates(
     let client = options.client_options.connect()?;
     let shared_texts = share::fetch_shared_texts(&options.client_options)?;
     // A box that is not enrolled has no records, but can have shared texts.
-    let view = (shared_texts.is_empty() || client.is_enrolled()?)
-        .then(|| fetch_view(&client, ViewScope::Templates))
-        .transpose()?;
+    let (mut templates, mut removed_versions) = Default::default();
+    let mut conflicting_names = Vec::new();
+    if shared_texts.is_empty() || client.is_enrolled()? {
+        let source = fetch_source(&client)?;
+        templates = source.fetch_templates()?;
+        removed_versions = source.fetch_removed_versions()?;
+        let names = templates
+            .iter()
+            .map(|template| &template.name)
+            .chain(removed_versions.keys());
+        conflicting_names.extend(
+            names
+                .filter(|name| source.get_history(name).has_conflict())
+                .cloned(),
+        );
+    }
     let building = counts_adoption
         .then(|| options.poll_building(Duration::MAX))
         .transpose()?;
@@ -182,11 +205,10 @@ fn list_templates(
     ];
     table[0].extend(counts_adoption.then(|| "ADOPTION".to_owned()));
     let mut entries = Vec::new();
-    let conflicting_names: Vec<_> = view.iter().flat_map(list_conflicting_names).collect();
     for name in &conflicting_names {
         eprintln!("warning: {name:?} has concurrent edits; see `kvmesh template show {name}`");
     }
-    for template in view.iter().flat_map(MeshView::get_templates) {
+    for template in templates {
         let name = &template.name;
         let mut entry = json!({"name": name, "version": template.version});
         entry["has_conflict"] = json!(conflicting_names.contains(name));
@@ -217,9 +239,17 @@ fn list_templates(
         }
         entries.push(entry);
     }
-    table.extend(view.iter().flat_map(list_removed_rows));
+    for (name, version) in removed_versions {
+        table.push(vec![name, version.to_string(), "removed".to_owned()]);
+    }
     for template in naming::fetch_templates(&client)? {
-        if !template.is_removed {
+        if template.is_removed {
+            table.push(vec![
+                template.name.clone(),
+                "-".to_owned(),
+                "removed".to_owned(),
+            ]);
+        } else {
             table.push(vec![
                 template.name.clone(),
                 "-".to_owned(),
@@ -246,19 +276,6 @@ fn list_templates(
     output.print_result(entries, &format_table(&table))
 }
 
-fn list_conflicting_names(view: &MeshView) -> impl Iterator<Item = String> {
-    let names = view.get_template_names().into_iter();
-    names.filter(|name| TemplateHistory::new(view, name).has_conflict())
-}
-
-fn list_removed_rows(view: &MeshView) -> impl Iterator<Item = Vec<String>> {
-    let names = view.get_template_names().into_iter();
-    (names.filter(|name| view.get_template(name).is_none())).map(|name| {
-        let version = view.get_template_version(&name);
-        vec![name, version.to_string(), "removed".to_owned()]
-    })
-}
-
 fn print_shared_text(name: &str, text: &str, output: Output) -> anyhow::Result<()> {
     if !output.is_json {
         eprintln!("Shared by you; not a published template.");
@@ -274,29 +291,40 @@ fn show_template(
     output: Output,
 ) -> anyhow::Result<()> {
     let client = options.connect()?;
-    let fetch_template = || TemplateView::fetch(&client, name, false);
     if let Some(id) = revision_id {
-        return show_revision(&fetch_template()?, id, shows_staged, output);
+        return show_revision(
+            &fetch_source(&client)?.fetch_view(name)?,
+            id,
+            shows_staged,
+            output,
+        );
     }
     if !shows_staged
         && let Some(text) = share::fetch_shared_texts(options)?.get(name)
-        && (!client.is_enrolled()? || fetch_template()?.get_template().is_none())
+        && (!client.is_enrolled()? || fetch_source(&client)?.get_history(name).current.is_empty())
     {
         return print_shared_text(name, text, output);
     }
     if !shows_staged && name.contains(NAME_SEPARATOR) {
         return naming::show_template(name, options, output);
     }
-    let view = fetch_template()?;
-    view.print_concurrent_edits();
+    let source = fetch_source(&client)?;
+    let view = source.fetch_view(name)?;
+    view.print_concurrent_edits()?;
     let template = view.require_template()?;
-    let history = view.history.list_earlier_texts();
+    if !view.has_text(view.history.current.text, template.text.as_ref()) {
+        eprintln!("warning: {}", view.describe_missing_text());
+    }
     let text = match &template.text {
-        Some(text) if !shows_staged => text,
+        Some(text) if !shows_staged => text.clone(),
         _ => view.require_staged_text()?,
     };
+    let mut history = Vec::new();
+    for (version, entry) in view.history.list_earlier_texts() {
+        history.extend(view.fetch_text(Some(entry))?.map(|text| (version, text)));
+    }
     if !output.is_json {
-        let versions: Vec<_> = history.iter().map(|revision| revision.version).collect();
+        let versions: Vec<_> = history.iter().map(|(version, _)| version).collect();
         let staged_note = if template.staged_text.is_some() {
             ", with a staged text"
         } else {
@@ -308,16 +336,19 @@ fn show_template(
         );
     }
     let mut json = serde_json::to_value(template)?;
-    json["history"] = serde_json::to_value(history)?;
-    json["concurrent_edits"] = (view.history.iter_concurrent_edits())
-        .map(|revision| {
-            json!({
-                "revision": revision.id.to_string(), "version": revision.id.version,
-                "text": revision.text, "staged_text": revision.staged_text,
-            })
-        })
+    json["history"] = history
+        .iter()
+        .map(|(version, text)| json!({"name": name, "version": version, "text": text}))
         .collect();
-    output.print_result(json, text)
+    let mut concurrent_edits = Vec::new();
+    for revision in view.history.list_concurrent_edits() {
+        concurrent_edits.push(json!({
+            "revision": revision.id.to_string(), "version": revision.id.version,
+            "text": view.fetch_text(revision.text)?, "staged_text": view.fetch_text(revision.staged_text)?,
+        }));
+    }
+    json["concurrent_edits"] = concurrent_edits.into();
+    output.print_result(json, &text)
 }
 
 fn show_revision(
@@ -326,12 +357,12 @@ fn show_revision(
     shows_staged: bool,
     output: Output,
 ) -> anyhow::Result<()> {
-    let name = &view.name;
+    let name = view.name;
     let describe_error = |error| view.describe_error(error, "--at");
     let revision = view.history.find_revision(id).map_err(describe_error)?;
-    let staged_text = revision.and_then(|revision| revision.staged_text.clone());
+    let staged_text = revision.and_then(|revision| revision.staged_text);
     let text = if shows_staged {
-        staged_text.with_context(|| {
+        view.fetch_text(staged_text)?.with_context(|| {
             format!("the box stores no staged text for version {id} of {name:?}")
         })?
     } else {
@@ -339,7 +370,8 @@ fn show_revision(
             staged_text.is_none() || revision.is_some_and(|revision| revision.text.is_some()),
             "version {id} of {name:?} was staged, and no text was in effect; --staged prints the staged text"
         );
-        let text = view.history.find_text(id).map_err(describe_error)?;
+        let entry = view.history.find_text(id).map_err(describe_error)?;
+        let text = view.require_text(entry, "--at")?;
         if staged_text.is_some() {
             eprintln!(
                 "warning: version {id} was staged. This is the text in effect; --staged prints the staged text"

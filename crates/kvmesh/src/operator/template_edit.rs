@@ -1,28 +1,31 @@
 //! Previews, signs and submits the edits of `kvmesh template`.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use kvmesh_net::mesh::{SignedChange, TemplateEdit, ViewScope};
+use kvmesh_log::templates::{
+    EditBase, EditRequest, RevisionId, SignedEdit, TemplateEdit, TemplateHistory, sign_edit,
+    sign_name_removal,
+};
+use kvmesh_log::{Change, Key, NameHash, Register};
+use kvmesh_net::operator::ChangeError;
 use serde::Serialize;
 use serde_json::json;
 
 use super::journal::{UnconfirmedEdit, warn_if_unsaved};
-use super::messages::{Preview, UNCHANGED_PREFIX};
-use super::requests::fetch_view;
+use super::messages::Preview;
 use super::session::{ChangeOptions, OperatorSession};
 use super::template_plan::Action;
 use super::template_preview::{format_diff, preview_adoption, preview_cost};
-use super::template_view::TemplateView;
+use super::template_view::{TemplateSource, TemplateView};
 use crate::commands::naming;
 use crate::status::building::TemplateAdoption;
 use crate::terminal::Output;
 
 /// With `--yes`, no decision depends on the counts, so unreachable boxes must not delay the change.
 const UNATTENDED_POLL_TIMEOUT: Duration = Duration::from_secs(3);
-/// A larger mesh is no batch of new cards beside a building, and one more record per edit costs it airtime.
-const MAX_SEPARATE_MESH_MEMBER_COUNT: usize = 200;
 
 #[derive(Args)]
 pub struct EditOptions {
@@ -50,6 +53,38 @@ struct EditResult {
     message: String,
 }
 
+/// What an edit leaves as the template's latest text.
+enum Outcome {
+    InEffect(Arc<str>),
+    Staged(Arc<str>),
+    Removed,
+}
+
+impl Outcome {
+    fn new(view: &TemplateView, edit: &TemplateEdit) -> anyhow::Result<Self> {
+        let current = &view.history.current;
+        Ok(match (edit, current.text) {
+            (TemplateEdit::Publish(text), _) => Self::InEffect(text.clone()),
+            (TemplateEdit::Stage(text), _) => Self::Staged(text.clone()),
+            (TemplateEdit::Republish, _) if current.staged_text.is_some() => {
+                Self::Staged(view.require_staged_text()?)
+            }
+            (TemplateEdit::Remove, _) | (_, None) => Self::Removed,
+            (TemplateEdit::Unstage | TemplateEdit::Republish, entry) => {
+                let text = view.fetch_text(entry)?;
+                Self::InEffect(text.with_context(|| view.describe_missing_text())?)
+            }
+        })
+    }
+
+    fn get_text(&self) -> Option<&Arc<str>> {
+        match self {
+            Self::InEffect(text) | Self::Staged(text) => Some(text),
+            Self::Removed => None,
+        }
+    }
+}
+
 pub fn edit_template(
     name: &str,
     action: Action,
@@ -57,7 +92,8 @@ pub fn edit_template(
     output: Output,
 ) -> anyhow::Result<()> {
     let session = OperatorSession::open(&options.change_options, true)?;
-    let result = apply_action(&session, name, &action, options)?;
+    let source = create_source(&session, session.register.clone());
+    let result = apply_action(&session, &source.fetch_view(name)?, &action, options)?;
     output.print_result(&result, &result.message)
 }
 
@@ -70,9 +106,10 @@ pub fn remove_named_template(
     // An unconfirmed removal can be repeated.
     ensure!(
         (naming::fetch_templates(&session.client)?.iter()).any(|template| template.name == name)
-            || fetch_view(&session.client, ViewScope::Template(name.into()))?
-                .get_template_version(name)
-                > 0,
+            || session
+                .register
+                .get_effective(&Key::Template(NameHash::compute(name)))
+                .is_some(),
         "no resident's template is named {name:?}; `kvmesh template list` lists them"
     );
     let result = json!({"name": name, "action": "remove", "is_confirmed": !options.dry_run});
@@ -85,7 +122,7 @@ pub fn remove_named_template(
         .confirmation
         .require_answer(&question)?;
     session.submit_change(
-        session.operator.sign_named_template_removal(name)?.into(),
+        sign_name_removal(session.operator.key_pair(), name)?.into(),
         None,
     )?;
     output.print_result(result, &format!("Removed {name}."))
@@ -93,7 +130,7 @@ pub fn remove_named_template(
 
 pub fn republish_templates(options: &EditOptions, output: Output) -> anyhow::Result<()> {
     let session = OperatorSession::open(&options.change_options, true)?;
-    let templates = fetch_view(&session.client, ViewScope::Templates)?.get_templates();
+    let templates = create_source(&session, session.register.clone()).fetch_templates()?;
     ensure!(
         !templates.is_empty(),
         "no template is published; see `kvmesh template publish --help`"
@@ -116,113 +153,79 @@ pub fn republish_templates(options: &EditOptions, output: Output) -> anyhow::Res
             templates.len(),
             template.name
         );
-        results.push(apply_action(
-            &session,
-            &template.name,
-            &Action::Republish,
-            options,
-        )?);
+        // The earlier templates may have taken minutes.
+        let source = create_source(&session, session.fetch_register()?);
+        let view = source.fetch_view(&template.name)?;
+        results.push(apply_action(&session, &view, &Action::Republish, options)?);
     }
     let lines: Vec<_> = results.iter().map(|result| &*result.message).collect();
     output.print_result(&results, &lines.join("\n"))
 }
 
+fn get_unix_time_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+fn create_source(session: &OperatorSession, register: Register) -> TemplateSource<'_> {
+    let operator = session.operator.public_key();
+    TemplateSource::new(register, operator, |blob| session.read_blob(blob))
+}
+
 fn apply_action(
     session: &OperatorSession,
-    name: &str,
+    view: &TemplateView,
     action: &Action,
     options: &EditOptions,
 ) -> anyhow::Result<EditResult> {
-    let OperatorSession {
-        client, journal, ..
-    } = session;
-    let view = if action.copies_text() {
-        session.fetch_template(name)?
-    } else {
-        TemplateView::fetch(client, name, false)?
-    };
-    let latest_version = (journal.load_signed_version(name)?).max(view.history.latest_version);
-    // If a later version was signed, only a new version can supersede that one.
-    if latest_version == view.history.version
-        && action.is_redundant(&view)
-        && let Some(change) = view.mesh_view.get_template_record(name)
-    {
-        return confirm_current_version(session, view, &change, options);
+    let (journal, name) = (&session.journal, view.name);
+    let signed_version = journal.load_signed_version(name)?;
+    let lacks_version = signed_version > view.history.get_latest_version();
+    if !lacks_version && action.is_redundant(view, session.members_view.box_id) {
+        return confirm_current_version(session, view, options);
     }
-    ensure!(
-        view.retains_revisions || view.history.version == 0,
-        "nothing was changed: the box runs a release before 0.5.0, and would discard version {} of {name:?}; \
-         upgrade it, or pass the --url of an upgraded box",
-        view.history.version
-    );
     if view.history.has_conflict() {
-        view.print_concurrent_edits();
+        view.print_concurrent_edits()?;
     }
-    let edit = action.plan_edit(&view, latest_version, journal.load_unconfirmed_edit(name)?)?;
-    if view.get_template().is_none() && !matches!(edit, TemplateEdit::Remove) {
-        check_new_name(session, name)?;
+    let edit = action.plan_edit(view, signed_version, journal.load_unconfirmed_edit(name)?)?;
+    let outcome = Outcome::new(view, &edit)?;
+    if view.history.current.is_empty() && outcome.get_text().is_some() {
+        check_new_name(view)?;
     }
-    // A repetition keeps its version. If the first attempt is lost, a gap would block `rollback`.
-    let is_repetition = journal.load_unconfirmed_edit(name)?.is_some_and(|attempt| {
-        attempt.version == latest_version
-            && latest_version > view.history.latest_version
-            && attempt.command == action.get_command_name()
-            && match &edit {
-                TemplateEdit::Publish(text) => attempt.text.as_ref() == Some(text),
-                TemplateEdit::Remove => attempt.text.is_none(),
-                // The journal does not have the text that the attempt left in effect.
-                TemplateEdit::Stage(_) => false,
-            }
-    });
-    let latest_version = latest_version - u64::from(is_repetition);
-    if latest_version > view.history.version {
+    if lacks_version {
         eprintln!(
-            "warning: the box lacks version {latest_version} of {name:?}. This edit supersedes it; \
-             if it was confirmed, it appears in the history when its boxes reconnect"
+            "warning: the box lacks version {signed_version} of {name:?}. This edit replaces it; \
+             if it was confirmed, it appears as a concurrent edit when its boxes reconnect"
         );
     }
-    let change = (session.operator).sign_edit_with_origins(
-        &view.mesh_view,
-        name,
-        edit.clone(),
-        latest_version,
-        Some(&session.members_view),
+    let register = &view.source.register;
+    let mut request = EditRequest {
+        is_rollback: matches!(action, Action::Rollback(_)),
+        last_signed_version: signed_version,
+        ..EditRequest::new(
+            register,
+            name,
+            edit,
+            session.members_view.box_id,
+            get_unix_time_ms(),
+            rand::random(),
+        )
+    };
+    session.operator.add_substitute_origins(
+        &session.members_view,
+        &mut request.trusted_boxes,
         || session.list_unreachable_boxes(),
-    )?;
+    );
+    // Validates the edit. It is signed again after the question, with the time of the answer.
+    let version = sign_edit(session.operator.key_pair(), register, &request)?.version;
+    let (verb, action_name, state) = match outcome {
+        Outcome::InEffect(_) => ("Publish", "publish", "in effect"),
+        Outcome::Staged(_) => ("Stage", "stage", "staged"),
+        Outcome::Removed => ("Remove", "remove", "removed"),
+    };
     let is_republication = matches!(action, Action::Republish);
-    let change = (session
-        .operator
-        .with_own_revisions(journal.load_signed_revisions(name)?))
-    .sign_seen_revisions(&view.mesh_view, name, change, !is_republication)?;
-    let change = match action {
-        Action::Publish(text)
-            if view.get_text() == Some(text) && view.get_staged_text().is_some() =>
-        {
-            session.operator.sign_discarded_staging(name, change)?
-        }
-        Action::Activate if view.get_text() == view.get_staged_text() => {
-            session.operator.sign_discarded_staging(name, change)?
-        }
-        Action::Rollback(_) if view.get_staged_text().is_some() || view.get_text().is_none() => {
-            session.operator.sign_rollback_marker(name, change)?
-        }
-        _ => change,
-    };
-    let change = match session.members_view.get_members().len() {
-        ..=MAX_SEPARATE_MESH_MEMBER_COUNT => {
-            session.operator.sign_early_revision_marker(name, change)?
-        }
-        _ => change,
-    };
-    let version = change.version;
-    let (verb, action_name, outcome) = match &edit {
-        TemplateEdit::Publish(_) => ("Publish", "publish", "in effect"),
-        TemplateEdit::Stage(_) => ("Stage", "stage", "staged"),
-        TemplateEdit::Remove => ("Remove", "remove", "removed"),
-    };
     let (preview, adoption) = match is_republication {
         true => (None, None),
-        false => preview_edit(session, &view, &edit, options)?,
+        false => preview_edit(session, view, &outcome, options)?,
     };
     let mut result = EditResult {
         name: name.to_owned(),
@@ -239,17 +242,15 @@ fn apply_action(
     }
     if !is_republication && !options.change_options.confirmation.is_given {
         let question = format!("{verb} {name:?} as version {version}?");
-        (options.change_options.confirmation).require_answer(&question)?;
-        // Another computer may have edited the template while the question was open.
-        let current = session.fetch_template(name)?.history;
-        view.get_version().check_current(current.version)?;
-        ensure!(
-            current.list_unresolved_ids() == view.history.list_unresolved_ids(),
-            "nothing was changed: another command has changed {name:?} concurrently; check `kvmesh template show {name}`"
-        );
+        options
+            .change_options
+            .confirmation
+            .require_answer(&question)?;
+        request.issued_unix_ms = get_unix_time_ms();
     }
-    submit_edit(session, &view, action, edit, &change)?;
-    result.message = format!("{name:?} is {outcome} as of version {version}.");
+    let edit = sign_edit(session.operator.key_pair(), register, &request)?;
+    submit_edit(session, view, action, &outcome, edit)?;
+    result.message = format!("{name:?} is {state} as of version {version}.");
     if matches!(action, Action::Stage(_)) {
         let minutes = kvmesh_node::REBUILD_ALLOWANCE.as_secs().div_ceil(60);
         result.message += &format!(
@@ -259,22 +260,22 @@ fn apply_action(
     Ok(result)
 }
 
-/// Prints the effects of `edit`. Returns its cost and, if it activates a text, that text's adoption.
+/// Prints the effects of an edit. Returns its cost and, if it activates a text, that text's adoption.
 fn preview_edit(
     session: &OperatorSession,
     view: &TemplateView,
-    edit: &TemplateEdit,
+    outcome: &Outcome,
     options: &EditOptions,
 ) -> anyhow::Result<(Option<Preview>, Option<TemplateAdoption>)> {
-    let name = &view.name;
+    let (name, staging) = (view.name, view.history.current.staged_text);
     let is_interactive = options.dry_run || !options.change_options.confirmation.is_given;
     let (mut preview, mut adoption, mut is_staged) = (None, None, false);
-    if let TemplateEdit::Publish(text) | TemplateEdit::Stage(text) = edit {
-        let old_text = view.get_text().map(|text| &**text);
+    if let Some(text) = outcome.get_text() {
+        let old_text = view.get_served_text().map(|text| &**text);
         if is_interactive {
             eprint!("{}", format_diff(old_text, text));
         }
-        is_staged = view.get_staged_text() == Some(text);
+        is_staged = view.has_text(staging, Some(text));
         preview = Some(preview_cost(
             &session.client,
             name,
@@ -288,7 +289,7 @@ fn preview_edit(
             "Clients that use {name:?} as their model name will get an error. Boxes keep the text for a rollback."
         );
     }
-    if is_staged && matches!(edit, TemplateEdit::Publish(_)) {
+    if is_staged && matches!(outcome, Outcome::InEffect(_)) {
         let timeout = match is_interactive {
             true => Duration::MAX,
             false => UNATTENDED_POLL_TIMEOUT,
@@ -299,95 +300,91 @@ fn preview_edit(
             })
             .ok();
     }
-    if view.get_staged_text().is_some() && !is_staged {
+    if staging.is_some() && !is_staged {
         eprintln!("The text that is staged now will be dropped.");
     }
     Ok((preview, adoption))
 }
 
-/// Writes the journal first, because `change` can take effect even if this command fails.
+/// Writes the journal first, because `edit` can take effect even if this command fails.
 fn submit_edit(
     session: &OperatorSession,
     view: &TemplateView,
     action: &Action,
-    edit: TemplateEdit,
-    change: &SignedChange,
+    outcome: &Outcome,
+    edit: SignedEdit,
 ) -> anyhow::Result<()> {
-    let (journal, name) = (&session.journal, &view.name);
-    let edit = UnconfirmedEdit {
-        command: action.get_command_name().to_owned(),
-        version: change.version,
-        base_version: Some(view.history.version),
-        is_staged: matches!(edit, TemplateEdit::Stage(_)),
+    let (journal, name) = (&session.journal, view.name);
+    let previous_attempt = journal.load_unconfirmed_edit(name)?;
+    let attempt = action.get_command_name().map(|command| UnconfirmedEdit {
+        command: command.to_owned(),
+        version: edit.version,
+        text: outcome.get_text().cloned(),
+        is_staged: matches!(outcome, Outcome::Staged(_)),
         target_revision: action.get_target_revision(),
-        text: match edit {
-            TemplateEdit::Publish(text) | TemplateEdit::Stage(text) => Some(text),
-            TemplateEdit::Remove => None,
-        },
-    };
-    let (previous_entry, previous_version) = (
-        journal.load_unconfirmed_edit(name)?,
-        journal.load_signed_version(name)?,
-    );
+    });
     // A republication must leave another command repeatable.
-    let keeps_entry = matches!(action, Action::Republish)
-        && (previous_entry.as_ref()).is_some_and(|other| other.command != edit.command);
-    let save_entry = |edit| {
-        if keeps_entry {
-            Ok(())
-        } else {
-            journal.save_unconfirmed_edit(name, edit)
-        }
+    let save_attempt = |attempt| match action {
+        Action::Republish => Ok(()),
+        _ => journal.save_unconfirmed_edit(name, attempt),
     };
-    let result = save_entry(Some(edit));
+    let result = save_attempt(attempt);
     // Without the entry, repeating any other command can at worst fail.
     if matches!(action, Action::Rollback(None)) {
         result
             .context("nothing was changed; keep the key in a writable directory, or pass --to")?;
     }
-    warn_if_unsaved(journal.save_signed_version(name, change.version));
-    if let Some(id) = change.find_revision_id(&session.operator.public_key()) {
-        warn_if_unsaved(journal.save_signed_revision(name, id));
-    }
-    (session.submit_change(convert_change(change), None)).inspect_err(|error| {
-        // No box has this version, so later commands must not wait for it.
-        if error.to_string().starts_with(UNCHANGED_PREFIX) {
-            warn_if_unsaved(journal.save_signed_version(name, previous_version));
-            warn_if_unsaved(save_entry(previous_entry));
-        }
-    })?;
-    let version = change.version;
+    let id = RevisionId::new(&edit.change.entries[0]);
+    let base = EditBase::new(&view.source.register, name);
+    session
+        .submit_change(edit.change, Some(base))
+        .inspect_err(|error| {
+            if matches!(
+                error.downcast_ref(),
+                Some(ChangeError::Refused(_) | ChangeError::NoQuorum(_))
+            ) {
+                warn_if_unsaved(save_attempt(previous_attempt));
+            }
+        })?;
     // Of two edits that passed their checks at the same time, the later one sees both.
-    if let Ok(current) = session.fetch_template(name) {
+    if !matches!(action, Action::Republish)
+        && let Ok(register) = session.fetch_register()
+    {
+        let unresolved_ids =
+            TemplateHistory::new(&register, NameHash::compute(name)).list_unresolved_ids();
         ensure!(
-            (current.history.list_unresolved_ids().iter()).all(|id| id.version != version),
-            "another command has also signed version {version} of {name:?}. Both edits are stored; check `kvmesh template show {name}`"
+            !unresolved_ids.contains(&id),
+            "another command has changed {name:?} concurrently with version {}. Both edits are stored; check `kvmesh template show {name}`",
+            id.version
         );
     }
-    warn_if_unsaved(save_entry(None));
+    warn_if_unsaved(save_attempt(None));
     Ok(())
 }
 
-/// Submits the box's current record, because the edit that created it may be unconfirmed.
+/// Submits the current entries again, because the edit that created them may be unconfirmed.
 fn confirm_current_version(
     session: &OperatorSession,
-    view: TemplateView,
-    change: &SignedChange,
+    view: &TemplateView,
     options: &EditOptions,
 ) -> anyhow::Result<EditResult> {
-    let (action, outcome) = match view.get_template() {
-        Some(_) => ("publish", "in effect with this text"),
-        None => ("remove", "removed"),
+    let (action, state) = match view.history.current.is_empty() {
+        false => ("publish", "in effect with this text"),
+        true => ("remove", "removed"),
     };
-    let (name, version) = (view.name, view.history.version);
+    let (name, version) = (view.name.to_owned(), view.history.current.version);
     if !options.dry_run {
-        session.submit_change(convert_change(change), None)?;
-        warn_if_unsaved(session.journal.save_signed_version(&name, version));
+        let mut change = Change::default();
+        for entry in view.history.iter_heads() {
+            change.blobs.extend(view.source.fetch_blob(entry)?);
+            change.entries.push(entry.clone());
+        }
+        session.submit_change(change, None)?;
         warn_if_unsaved(session.journal.save_unconfirmed_edit(&name, None));
     }
     Ok(EditResult {
         message: format!(
-            "{name:?} is already {outcome} as of version {version}. No new version was created."
+            "{name:?} is already {state} as of version {version}. No new version was created."
         ),
         name,
         version,
@@ -400,21 +397,14 @@ fn confirm_current_version(
 }
 
 /// A file name often differs from the template's name by mistake.
-fn check_new_name(session: &OperatorSession, name: &str) -> anyhow::Result<()> {
-    for template in fetch_view(&session.client, ViewScope::Templates)?.get_templates() {
+fn check_new_name(view: &TemplateView) -> anyhow::Result<()> {
+    let name = view.name;
+    for template in view.source.fetch_templates()? {
         let other_name = template.name;
         ensure!(
-            // The name itself is listed if another command has just created it.
-            other_name == name || !other_name.eq_ignore_ascii_case(name),
+            !other_name.eq_ignore_ascii_case(name),
             "{name:?} differs from the template {other_name:?} only in case; pass --name {other_name} to edit that, or another --name"
         );
     }
     Ok(())
-}
-
-fn convert_change(change: &SignedChange) -> kvmesh_log::Change {
-    kvmesh_log::Change {
-        records: change.encoded.to_vec(),
-        ..Default::default()
-    }
 }

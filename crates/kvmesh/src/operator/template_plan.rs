@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use anyhow::ensure;
-use kvmesh_net::mesh::{RevisionId, TemplateEdit};
+use kvmesh_core::identity::NodeId;
+use kvmesh_log::templates::{RevisionId, Rollback, TemplateEdit};
 
 use super::journal::UnconfirmedEdit;
 use super::template_view::TemplateView;
@@ -19,16 +20,13 @@ pub enum Action {
 }
 
 impl Action {
-    /// Returns the command's name in the journal.
-    pub fn get_command_name(&self) -> &'static str {
+    /// Returns the command's name in the journal, if its repetition depends on the first attempt.
+    pub fn get_command_name(&self) -> Option<&'static str> {
         match self {
-            Self::Publish(_) => "publish",
-            Self::Stage(_) => "stage",
-            Self::Activate => "activate",
-            Self::Rollback(None) => "rollback",
-            Self::Rollback(Some(_)) => "rollback --to",
-            Self::Remove => "remove",
-            Self::Republish => "republish",
+            Self::Activate => Some("activate"),
+            Self::Rollback(None) => Some("rollback"),
+            Self::Rollback(Some(_)) => Some("rollback --to"),
+            _ => None,
         }
     }
 
@@ -40,53 +38,32 @@ impl Action {
         }
     }
 
-    /// Whether the edit takes a text from the box. Through an outdated box, it would undo later ones.
-    pub fn copies_text(&self) -> bool {
-        !matches!(self, Self::Publish(_) | Self::Remove)
-    }
-
-    /// Whether the edit would change neither the texts nor the boxes that attest them, and would
-    /// resolve no conflict.
-    pub fn is_redundant(&self, view: &TemplateView) -> bool {
-        match (self, view.get_template()) {
+    /// Whether an edit through `box_id` would change neither the texts nor the boxes that attest
+    /// them, and would resolve no conflict.
+    pub fn is_redundant(&self, view: &TemplateView, box_id: NodeId) -> bool {
+        let current = &view.history.current;
+        match self {
             _ if view.history.has_conflict() => false,
-            (Self::Publish(text), Some(template)) => {
-                template.text.as_ref() == Some(text)
-                    && template.staged_text.is_none()
-                    && template.trusted_boxes.contains(&view.mesh_view.box_id)
+            Self::Publish(text) => {
+                view.has_text(current.text, Some(text))
+                    && view.get_served_text() == Some(text)
+                    && current.staged_text.is_none()
+                    && current.list_trusted_boxes().contains(&box_id)
             }
-            (Self::Remove, None) => view.history.version > 0,
+            Self::Remove => current.is_empty() && current.version > 0,
             _ => false,
         }
     }
 
-    /// `latest_version` is the highest version that this computer or the box has a record of.
+    /// `signed_version` is the highest that an earlier release has signed on this computer.
     pub fn plan_edit(
         &self,
         view: &TemplateView,
-        latest_version: u64,
+        signed_version: u64,
         unconfirmed_edit: Option<UnconfirmedEdit>,
     ) -> anyhow::Result<TemplateEdit> {
-        let (name, version) = (&view.name, view.history.version);
-        let repeated_edit = unconfirmed_edit.filter(|edit| {
-            // A republication changes no text, so it does not end an unconfirmed rollback.
-            let is_latest = edit.version >= latest_version
-                || (version == latest_version && view.history.is_unchanged_since(edit.version));
-            edit.command == self.get_command_name() && is_latest
-        });
-        // The box need not have the edit that this one repeats, which may be lost.
-        let required_version =
-            (repeated_edit.as_ref().and_then(|edit| edit.base_version)).unwrap_or(latest_version);
-        // A second rollback would undo the first, so one that was not confirmed is signed again,
-        // unless another edit has taken its version. It may also have evicted the text of `--to`.
-        if let Some(edit) = repeated_edit
-            && matches!(self, Self::Activate | Self::Rollback(_))
-            // Staging copies the text in effect, which an outdated box lacks.
-            && (!edit.is_staged || version >= required_version)
-            && edit.target_revision == self.get_target_revision()
-            && (edit.version > version
-                || (edit.is_staged == view.get_staged_text().is_some()
-                    && edit.text.as_ref() == view.get_staged_text().or(view.get_text())))
+        if let Some(edit) =
+            unconfirmed_edit.filter(|edit| self.repeats_edit(view, signed_version, edit))
         {
             eprintln!(
                 "Repeating the unconfirmed change of version {}.",
@@ -94,49 +71,64 @@ impl Action {
             );
             return Ok(match edit.text {
                 Some(text) if edit.is_staged => TemplateEdit::Stage(text),
-                text => publish_or_remove(text),
+                Some(text) => TemplateEdit::Publish(text),
+                None => TemplateEdit::Remove,
             });
         }
+        let (name, version) = (view.name, view.history.get_latest_version());
+        // Such an edit takes its text from the box, and would undo the later version.
+        let copies_text = matches!(self, Self::Activate | Self::Rollback(_) | Self::Republish);
         ensure!(
-            version >= required_version || !self.copies_text(),
-            "the box has version {version} of {name:?}, but the operator has signed version {latest_version}; \
-             use another box, wait until it reconnects, or publish a file without --stage"
+            version >= signed_version || !copies_text,
+            "the box has version {version} of {name:?}, but the operator has signed version {signed_version}; \
+             use another box, wait until it reconnects, or publish a file"
         );
         // A removed template has a version, and can be rolled back or removed again.
         if version == 0 && matches!(self, Self::Rollback(_) | Self::Remove) {
-            view.require_template()?;
+            view.check_existence()?;
         }
         let describe_error = |error| view.describe_error(error, "--to");
+        let require_text = |entry| view.require_text(entry, "--to");
         Ok(match self {
             Self::Publish(text) => TemplateEdit::Publish(text.clone()),
             Self::Stage(text) => TemplateEdit::Stage(text.clone()),
-            Self::Activate => TemplateEdit::Publish(view.require_staged_text()?.clone()),
+            Self::Activate => TemplateEdit::Publish(view.require_staged_text()?),
             Self::Rollback(Some(id)) => {
-                TemplateEdit::Publish(view.history.find_text(*id).map_err(describe_error)?)
+                let entry = view.history.find_text(*id).map_err(describe_error)?;
+                TemplateEdit::Publish(require_text(entry)?)
             }
-            Self::Rollback(None) if view.get_staged_text().is_some() => {
-                publish_or_remove(view.get_text().cloned())
-            }
-            Self::Rollback(None) if view.history.is_removal_undone() => TemplateEdit::Remove,
-            Self::Rollback(None) => match view
-                .history
-                .find_dropped_staged_text()
-                .map_err(describe_error)?
-            {
-                Some(text) => TemplateEdit::Stage(text),
-                None => TemplateEdit::Publish(
-                    view.history.find_previous_text().map_err(describe_error)?,
-                ),
+            Self::Rollback(None) => match view.history.plan_rollback().map_err(describe_error)? {
+                Rollback::Publish(entry) => TemplateEdit::Publish(require_text(entry)?),
+                Rollback::Stage(entry) => TemplateEdit::Stage(require_text(entry)?),
+                Rollback::Unstage => TemplateEdit::Unstage,
+                Rollback::Remove => TemplateEdit::Remove,
             },
             Self::Remove => TemplateEdit::Remove,
-            Self::Republish => match (view.get_text(), view.get_staged_text()) {
-                (Some(text), None) => TemplateEdit::Publish(text.clone()),
-                _ => TemplateEdit::Stage(view.require_staged_text()?.clone()),
-            },
+            Self::Republish => {
+                view.check_existence()?;
+                TemplateEdit::Republish
+            }
         })
     }
-}
 
-fn publish_or_remove(text: Option<Arc<str>>) -> TemplateEdit {
-    text.map_or(TemplateEdit::Remove, TemplateEdit::Publish)
+    /// A second rollback would undo the first, so one that was not confirmed is signed again, unless
+    /// another edit has followed it. It may also have evicted the text of `--to`.
+    fn repeats_edit(
+        &self,
+        view: &TemplateView,
+        signed_version: u64,
+        edit: &UnconfirmedEdit,
+    ) -> bool {
+        let (history, version) = (&view.history, view.history.get_latest_version());
+        let current = &history.current;
+        // A republication changes no text, so it does not end an unconfirmed rollback.
+        let is_latest = edit.version >= version.max(signed_version)
+            || (version >= signed_version && history.is_unchanged_since(edit.version));
+        let is_in_effect = edit.is_staged == current.staged_text.is_some()
+            && view.has_text(current.staged_text.or(current.text), edit.text.as_ref());
+        self.get_command_name() == Some(&edit.command)
+            && edit.target_revision == self.get_target_revision()
+            && is_latest
+            && (edit.version > version || is_in_effect)
+    }
 }

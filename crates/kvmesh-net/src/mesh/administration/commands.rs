@@ -249,6 +249,8 @@ impl Mesh {
 
     async fn append_entries(&self, change: &Change) -> Result<(), ChangeError> {
         let result = self.log().append(&change.entries, &change.blobs).await;
+        // So that a confirmed edit is in effect on this box.
+        self.log().load_templates().await;
         result.map_err(ChangeError::create_failure)
     }
 
