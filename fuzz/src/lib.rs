@@ -14,7 +14,7 @@ use rand::seq::IndexedMutRandom;
 use json_mutator::replace_json_value;
 use message_mutator::add_random_rules;
 pub use targets::mesh::list_intercepted_subjects;
-use targets::{answer, codec, files, formats, llama, member, mesh, requests, storage};
+use targets::{answer, codec, files, formats, llama, log, member, mesh, requests, storage};
 
 type Mutator = fn(&[u8], &mut StdRng) -> Option<Vec<u8>>;
 
@@ -53,6 +53,7 @@ pub const TARGETS: &[Target] = &[
         replace_json_value,
     ),
     define_target("local_files", files::check_local_files, replace_byte),
+    define_target("log_entries", log::check_log_entries, replace_byte),
     define_target("member_traffic", member::check_member_traffic, replace_byte),
     define_target("messages", mesh::check_mutated_messages, add_random_rules),
     define_target("packets", mesh::check_mutated_packets, add_random_rules),

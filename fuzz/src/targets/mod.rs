@@ -3,6 +3,7 @@ pub mod codec;
 pub mod files;
 pub mod formats;
 pub mod llama;
+pub mod log;
 pub mod member;
 pub mod mesh;
 pub mod requests;

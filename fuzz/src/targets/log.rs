@@ -1,0 +1,128 @@
+//! Entries of the log, the records that they are imported from, and the histories that they form.
+
+use std::sync::Arc;
+
+use arbitrary::{Result, Unstructured};
+use kvmesh_core::codec::encode;
+use kvmesh_core::identity::NodeId;
+use kvmesh_log::legacy::derive_entries;
+use kvmesh_log::templates::{EditRequest, TemplateEdit, TemplateHistory, sign_edit};
+use kvmesh_log::{Entry, EntryBody, Key, NameHash, Register, TextBlob, Value};
+use kvmesh_records::{Header, Record, RecordKey, Topic, Urgency, derive_slot};
+
+use crate::simulated_mesh::create_operator;
+
+const NAME: &str = "house";
+/// Fewer than an edit can supersede.
+const MAX_ENTRY_COUNT: usize = 64;
+
+/// Reads `input` as an entry and as a blob. Then reads it as a history that the operator signs.
+pub fn check_log_entries(input: &[u8]) {
+    let operator = create_operator();
+    let operator_key = operator.public_key();
+    let _ = derive_entries(&operator_key, input);
+    if let Ok(entry) = Entry::load(&operator_key, input) {
+        assert_eq!(entry.encoded(), input);
+        let _ = entry.decode_text(&operator_key, input);
+    }
+
+    let (mut input, mut entries) = (Unstructured::new(input), Vec::new());
+    while !input.is_empty()
+        && entries.len() < MAX_ENTRY_COUNT
+        && let Ok(new_entries) = generate_entries(&mut input, &entries)
+    {
+        entries.extend(new_entries);
+    }
+    let mut register: Register = entries.into_iter().collect();
+    let name = NameHash::compute(NAME);
+    let history = TemplateHistory::new(&register, name);
+    let _ = history.plan_rollback();
+    history.list_earlier_texts();
+    history.list_concurrent_edits();
+    for revision in history.revisions() {
+        let _ = history.find_text(revision.id);
+        let _ = history.find_text(revision.id.version.wrapping_sub(1).into());
+    }
+    let edit = TemplateEdit::Publish("edit".into());
+    let request = EditRequest::new(&register, NAME, edit, operator_key, 0, [u8::MAX; 16]);
+    let edit = sign_edit(operator.key_pair(), &register, &request).expect("the edit is valid");
+    register.extend(edit.change.entries.iter().cloned());
+    let history = TemplateHistory::new(&register, name);
+    assert_eq!(history.current.text, edit.change.entries.first());
+    assert!(history.current.staged_text.is_none() && !history.has_conflict());
+}
+
+/// Returns a signed entry that supersedes some of `earlier`, or the entries of an old record.
+fn generate_entries(input: &mut Unstructured, earlier: &[Arc<Entry>]) -> Result<Vec<Arc<Entry>>> {
+    let operator = create_operator();
+    let (kind, version, text_index, parameter): (u8, i8, u8, u8) = input.arbitrary()?;
+    // A negative value gives one of the highest versions.
+    let version = i64::from(version).cast_unsigned();
+    let create_text = |index: u8| (!index.is_multiple_of(16)).then(|| (index % 16).to_string());
+    let (text, name) = (create_text(text_index), NameHash::compute(NAME));
+    let (topic, slot, body) = match kind % 5 {
+        kind @ 0..2 => {
+            let key = [Key::Template(name), Key::StagedTemplate(name)][usize::from(kind)];
+            let parents = earlier.iter().rev().filter(|entry| entry.body().key == key);
+            let parents = parents
+                .zip(0..4)
+                .filter(|(_, bit)| parameter >> bit & 1 == 1);
+            let body = EntryBody {
+                key,
+                value: text.map_or(Value::Removed, |text| Value::Text {
+                    blob: TextBlob {
+                        name: NAME.into(),
+                        text: text.into(),
+                    }
+                    .compute_ref(),
+                    trusted_boxes: Vec::new(),
+                }),
+                version,
+                supersedes: parents.map(|(entry, _)| entry.id()).collect(),
+                issued_unix_ms: u64::from(parameter >> 4),
+                nonce: [text_index >> 4; 16],
+            };
+            let entry = Entry::sign(&operator.public_key(), operator.key_pair(), body);
+            return Ok(vec![entry.expect("the body is valid")]);
+        }
+        2 => {
+            let body = (
+                NAME,
+                version,
+                text,
+                create_text(parameter),
+                Vec::<NodeId>::new(),
+            );
+            (Topic::Template, derive_slot(NAME), encode(&body))
+        }
+        3 => {
+            let body = (NAME, version, text.unwrap_or_default());
+            (
+                Topic::TemplateHistory,
+                derive_slot(&(NAME, parameter)),
+                encode(&body),
+            )
+        }
+        _ => {
+            let note_name = format!("{NAME}/index");
+            let kinds = ["seen", "early", "discard", "rollback"];
+            let kind = kinds.get(usize::from(parameter % 5));
+            let slot = kind.map_or(derive_slot(&note_name), |kind| derive_slot(&(NAME, kind)));
+            let body = (note_name, version, text.unwrap_or_default());
+            (Topic::TemplateHistory, slot, encode(&body))
+        }
+    };
+    let signer = operator.public_key();
+    let header = Header {
+        key: RecordKey {
+            topic,
+            signer,
+            slot,
+        },
+        version,
+        urgency: Urgency::Immediate,
+    };
+    let record = Record::sign(&signer, operator.key_pair(), header, body.into());
+    let record = record.expect("the record is valid");
+    Ok(derive_entries(&signer, &record.encoded).expect("a valid record can be imported"))
+}
