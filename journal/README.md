@@ -36,6 +36,7 @@ Each file records one design decision: the problem, every option with its number
 - [One control plane](control-plane.md)
 - [Replicating members and records](record-replication.md)
 - [Broadcasting records within a packet budget](record-broadcast.md)
+- [Templates as entries of a multi-value register](register.md)
 - [Editing a template from two computers](template-history.md)
 - [The current template after a start or a pause](template-freshness.md)
 - [Congestion after a template edit](template-edit-congestion.md)

@@ -30,3 +30,13 @@ The building's own evicted revision of that version can return from a file at a 
 **Follow-up.** An independent model that tested the fix found a regression: a restored computer recorded no members until the first closure, which could then expel boxes that it had listed.
 It now records them (`restored_computer_remembers_the_boxes_of_an_open_invitation`).
 It also lost the edit beside 102 versions, so the list keeps the first nine permanently (`edit_of_a_separate_mesh_is_flagged_beside_more_versions_than_the_list_holds`).
+
+## Fixed by the register
+
+The proof above shows only that the edit cannot be *refused*. That it could not win followed from the record format, which had no time.
+An edit is now an [entry](../register.md) with its parents and the time of the operator's computer. The blank cards' version 1 and the building's last version are concurrent, so the later one is in effect,
+and the other stays stored and flagged. The version number can therefore decrease at a merge. With a clock that is behind the building's last edit, the result is that of 0.7.0: stored, flagged, and in effect after `rollback --to`.
+
+The expected failure required the guide's own first publication to fail, which no design can meet. Its replacement keeps the scenario, merges the two meshes, and asserts the text in effect:
+`first_edit_on_a_blank_card_is_in_effect_after_the_merge_with_the_building`. `later_edit_on_blank_cards_is_in_effect_beside_a_longer_history` checks the entries alone.
+The marker records and the lists of seen revisions are no longer signed.
