@@ -36,6 +36,8 @@ pub enum Insertion {
 pub enum InsertError {
     #[error("the author {0:?} is not a member")]
     UnlistedAuthor(NodeId),
+    #[error("its author has signed too many entries recently")]
+    RateLimitExceeded,
 }
 
 #[derive(Clone, Default)]

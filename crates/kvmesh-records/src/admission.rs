@@ -8,7 +8,6 @@ use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_platform::rate_limiter::NestedRateLimiter;
 
 use crate::content::Content;
-use crate::name_version::are_concurrent_names;
 use crate::record::{MAX_MEMBER_COUNT, Record, RecordId};
 use crate::record_set::RecordSet;
 use crate::topic::Topic;
@@ -31,18 +30,6 @@ const TOTAL_REWRITE_LIMIT: BudgetLimit = BudgetLimit {
 const MIN_CHARGED_BYTES: usize = 1000;
 /// Bounds the flash writes in a small mesh.
 const MIN_CHARGED_BOX_COUNT: usize = 100;
-/// Receivers allow this multiple of the limits that a box applies to its own namings. It covers a
-/// restart of that box, and different arrival times and member counts.
-const NAMING_LIMIT_FACTOR: f64 = 3.0;
-
-fn create_limiter(factor: f64) -> NestedRateLimiter<NodeId> {
-    let [member_limit, total_limit] =
-        [MEMBER_REWRITE_LIMIT, TOTAL_REWRITE_LIMIT].map(|limit| BudgetLimit {
-            burst: factor * limit.burst,
-            refill_per_s: factor * limit.refill_per_s,
-        });
-    NestedRateLimiter::new(member_limit, total_limit)
-}
 
 fn compute_cost(size_bytes: usize, records: &RecordSet) -> f64 {
     let box_count = records.members().len().max(MIN_CHARGED_BOX_COUNT);
@@ -51,11 +38,7 @@ fn compute_cost(size_bytes: usize, records: &RecordSet) -> f64 {
 
 #[derive(Default)]
 pub struct Admission {
-    /// By topic and by whether the slots are those of named templates. Other members can cause a
-    /// box's advertisements, which must not use up the budget of its names.
-    rewrite_limiters: BTreeMap<(Topic, bool), NestedRateLimiter<NodeId>>,
-    /// Counts all members' namings, and refuses only those of this box.
-    naming_limiter: Option<NestedRateLimiter<NodeId>>,
+    rewrite_limiters: BTreeMap<Topic, NestedRateLimiter<NodeId>>,
     /// Boxes can disagree on who came last, and would download these at every repair.
     excess_membership_ids: BTreeSet<RecordId>,
     /// The source of the last refused record, which may be its only holder.
@@ -72,9 +55,7 @@ impl Admission {
         }
         let stored = records.get_by_key(&key);
         if records.get_by_id(&record.id).is_some()
-            || stored.is_some_and(|stored| {
-                !record.is_newer_than(stored) && !are_concurrent_names(record, stored)
-            })
+            || stored.is_some_and(|stored| !record.is_newer_than(stored))
         {
             return true;
         }
@@ -91,47 +72,17 @@ impl Admission {
         if !records.members().contains_key(&key.signer) {
             return true;
         }
-        let is_named = record.is_name_or_withdrawal();
-        // Each withdrawal follows a naming, which was charged.
-        if is_named
-            && record.body.is_empty()
-            && stored.is_some_and(|stored| !stored.body.is_empty() && record.is_newer_than(stored))
-        {
-            return true;
-        }
-        // A joining box receives all first versions at once.
-        if is_named && stored.is_some() {
-            self.admit_naming(key.signer, record.body.len(), records);
-        }
         let cost = compute_cost(record.encoded.len(), records);
-        let limiter = (self.rewrite_limiters.entry((key.topic, is_named)))
-            .or_insert_with(|| create_limiter(if is_named { NAMING_LIMIT_FACTOR } else { 1.0 }));
+        let limiter = self
+            .rewrite_limiters
+            .entry(key.topic)
+            .or_insert_with(|| NestedRateLimiter::new(MEMBER_REWRITE_LIMIT, TOTAL_REWRITE_LIMIT));
         if stored.is_some() {
             return limiter.try_spend(key.signer, cost);
         }
         // A joining box needs all first versions. They count, because a member can free its slots.
         limiter.charge_key(key.signer, cost);
         true
-    }
-
-    /// Returns whether `signer` may name a text of `body_bytes` within the limits of its receivers.
-    pub fn admit_naming(&mut self, signer: NodeId, body_bytes: usize, records: &RecordSet) -> bool {
-        (self
-            .naming_limiter
-            .get_or_insert_with(|| create_limiter(1.0)))
-        .try_spend(signer, compute_cost(body_bytes, records))
-    }
-
-    pub fn get_naming_debt(&self, signer: NodeId) -> f64 {
-        (self.naming_limiter.as_ref()).map_or(0.0, |limiter| limiter.get_key_debt(&signer))
-    }
-
-    /// `debt` is an earlier process's result of [`Self::get_naming_debt`].
-    pub fn add_naming_debt(&mut self, signer: NodeId, debt: f64) {
-        (self
-            .naming_limiter
-            .get_or_insert_with(|| create_limiter(1.0)))
-        .charge_key(signer, debt);
     }
 
     pub fn is_excess_membership(&self, id: &RecordId) -> bool {

@@ -10,7 +10,6 @@ use kvmesh_core::identity::{NodeId, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::credentials::Certificate;
-use crate::named_template::NamedTemplate;
 use crate::topic::MemberTopic;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -93,5 +92,4 @@ pub enum Content {
     TemplateHistory(TemplateRevision),
     Membership(Arc<Member>),
     Member(MemberRecord),
-    NamedTemplate(NamedTemplate),
 }

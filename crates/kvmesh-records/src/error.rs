@@ -12,31 +12,6 @@ pub enum MeshError {
     Refused(#[from] InsertError),
     #[error("invalid template: {0}")]
     InvalidTemplate(String),
-    #[error("{0}")]
-    Naming(String),
-    #[error(
-        "a concurrent change replaced this one; check the current state and repeat the command"
-    )]
-    Superseded,
-    #[error("the change is not confirmed, but may still take effect: {0}")]
-    Unconfirmed(Box<Self>),
-    #[error(
-        "only {reached_count} of the {required_count} required boxes responded; \
-         check that the other boxes are running and repeat the command"
-    )]
-    NoQuorum {
-        reached_count: usize,
-        required_count: usize,
-    },
-    #[error(
-        "{missing_count} more of these boxes must respond, because they keep the order of \
-         this box's names: {}; repeat the command once they are running, or the operator has revoked them",
-        Vec::from_iter(boxes.iter().map(|(label, id)| format!("{label:?} ({id:?})"))).join(", ")
-    )]
-    NoFixedQuorum {
-        missing_count: usize,
-        boxes: Vec<(String, NodeId)>,
-    },
     #[error(
         "this box does not list the member {0}, so it has lost its records or has yet to sync; \
          use another box, or repeat the command once `kvmesh members` lists all boxes"

@@ -7,14 +7,9 @@ mod closure;
 mod content;
 mod credentials;
 mod error;
-mod former_keys;
 mod known_members;
-mod name_version;
-mod named_slots;
-mod named_template;
 mod operator;
 mod own_records;
-mod pending_name;
 mod quota;
 mod record;
 mod record_file;
@@ -35,14 +30,9 @@ pub use content::{
 };
 pub use credentials::{Certificate, Credentials, Invitation, MAX_LABEL_BYTES};
 pub use error::{InsertError, MeshError, RecordError};
-pub use former_keys::{FormerKeys, is_same_building};
 pub use known_members::KnownMembers;
-pub use name_version::split_name_version;
-pub use named_slots::NamedTemplateEntry;
-pub use named_template::{NAME_SEPARATOR, NamedTemplate, is_name_byte};
 pub use operator::{Operator, TemplateEdit};
 pub use own_records::OwnRecords;
-pub use pending_name::PendingName;
 pub use record::{
     Header, MAX_MEMBER_COUNT, MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, Record, RecordId, derive_slot,
 };
@@ -51,5 +41,5 @@ pub use record_set::{REPLICA_COUNT, RecordSet};
 pub use storage::{Storage, format_segment_path};
 pub use superseded::HISTORY_LENGTH;
 pub use template_history::{HistoryError, Revision, RevisionId, TemplateHistory};
-pub use topic::{CONTEXT_SIZE_SLOT, MemberTopic, NAMED_TEMPLATE_TOPIC, RecordKey, Topic, Urgency};
+pub use topic::{CONTEXT_SIZE_SLOT, MemberTopic, RecordKey, Topic, Urgency};
 pub use view::{MeshView, SignedChange, ViewScope, encode_view};

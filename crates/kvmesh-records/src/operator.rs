@@ -12,7 +12,6 @@ use serde::Serialize;
 use crate::content::{InvitationClosure, Member, PublishedTemplate};
 use crate::credentials::Invitation;
 use crate::error::{MeshError, RecordError};
-use crate::named_template::is_name_byte;
 use crate::own_records::get_generation;
 use crate::record::{
     COMPATIBILITY_CLOSURE_VERSION, Header, MAX_TEMPLATE_BYTES, REVOKING_CLOSURE_VERSION, Record,
@@ -430,7 +429,11 @@ impl Operator {
 }
 
 fn validate_edit(name: &str, edit: &TemplateEdit) -> Result<(), MeshError> {
-    if !(1..=MAX_TEMPLATE_NAME_BYTES).contains(&name.len()) || !name.bytes().all(is_name_byte) {
+    if !(1..=MAX_TEMPLATE_NAME_BYTES).contains(&name.len())
+        || !name
+            .bytes()
+            .all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
+    {
         return Err(MeshError::InvalidTemplate(format!(
             "name {name:?} must have 1 to {MAX_TEMPLATE_NAME_BYTES} ASCII letters, digits, '-', '_' or '.'; pass another with --name"
         )));

@@ -12,13 +12,10 @@ use kvmesh_core::codec::encode;
 
 use crate::content::MembershipBody;
 use crate::credentials::{Certificate, Credentials};
-use crate::error::{InsertError, MeshError, RecordError};
-use crate::name_version::NameVersion;
-use crate::named_slots::NamedTemplateEntry;
-use crate::pending_name::PendingName;
+use crate::error::RecordError;
 use crate::record::{Header, Record};
 use crate::record_set::RecordSet;
-use crate::topic::{NAMED_TEMPLATE_TOPIC, RecordKey, Topic, Urgency, is_named_slot};
+use crate::topic::{RecordKey, Topic, Urgency};
 
 const GENERATION_SHIFT: u32 = 32;
 /// `relabel` stores its time as the generation. Up to 0.6.0, generations counted from 0.
@@ -60,8 +57,6 @@ fn compute_next_version(previous: &Record, body: &[u8]) -> u64 {
 
 pub struct OwnRecords {
     pub credentials: Credentials,
-    /// By name.
-    pub pending_names: BTreeMap<String, PendingName>,
     certificate_source: CertificateSource,
     /// What this process published, and how often it had to raise the version.
     published: BTreeMap<RecordKey, (Arc<Record>, u32)>,
@@ -72,7 +67,6 @@ impl OwnRecords {
         let mut own_records = Self {
             certificate_source: CertificateSource::StoredRecord,
             credentials,
-            pending_names: BTreeMap::new(),
             published: BTreeMap::new(),
         };
         if let Some(stored) = records.get_by_key(&own_records.get_membership_key())
@@ -135,39 +129,6 @@ impl OwnRecords {
         self.adopt_certificate(certificate)
     }
 
-    pub fn iter_pending_entries(
-        &self,
-        records: &RecordSet,
-    ) -> impl Iterator<Item = NamedTemplateEntry> {
-        let id = self.credentials.key_pair.public_key();
-        (self.pending_names.values()).filter_map(move |name| records.create_pending_entry(id, name))
-    }
-
-    /// Like [`RecordSet::allocate_named_slot`]. A new name leaves room for the pending ones.
-    pub fn allocate_slot_for_naming(
-        &self,
-        records: &RecordSet,
-        name: &str,
-        body: &[u8],
-    ) -> Result<u128, MeshError> {
-        let id = self.credentials.key_pair.public_key();
-        if !records.members().contains_key(&id) {
-            return Err(InsertError::Unauthorized.into());
-        }
-        let entries: Vec<_> = (self.iter_pending_entries(records))
-            .filter(|entry| {
-                // A name of a former mesh is published once the box has recognized its building.
-                let pending = &self.pending_names[entry.template.name()];
-                !(entry.is_private && pending.former_member_ids.is_empty())
-            })
-            .collect();
-        let is_new = entries.iter().all(|entry| entry.template.name() != name);
-        let reserved_sizes: Vec<_> = (entries.iter().filter(|_| is_new))
-            .map(|entry| self.pending_names[entry.template.name()].body.len())
-            .collect();
-        records.allocate_named_slot(id, name, body, &reserved_sizes)
-    }
-
     /// Signs the next version of `key`. Returns the stored record if it has `body` already.
     pub fn sign_update(
         &self,
@@ -196,88 +157,11 @@ impl OwnRecords {
         self.sign_record(header, body)
     }
 
-    /// Returns the stored record of `slot` if it has `body`, unless that name is pending.
-    /// `random_tag` keeps an unseen withdrawal of the same text from ending the new record.
-    pub fn sign_name(
-        &self,
-        records: &RecordSet,
-        slot: u128,
-        body: Bytes,
-        random_tag: u32,
-    ) -> Result<Arc<Record>, RecordError> {
-        let signer = self.credentials.key_pair.public_key();
-        let pending_tag = (self.pending_names.values())
-            .find(|pending| pending.body == body)
-            .map(|pending| pending.version_tag)
-            .filter(|tag| records.find_tagged_record(signer, *tag).is_none());
-        let stored = records.get_named_record(signer, slot);
-        if let Some(stored) = stored.filter(|stored| stored.body == body && pending_tag.is_none()) {
-            return Ok(stored.clone());
-        }
-        let previous_version = stored.map(|stored| stored.header.version);
-        let header = Header {
-            key: RecordKey {
-                topic: NAMED_TEMPLATE_TOPIC,
-                signer,
-                slot,
-            },
-            version: NameVersion::compute_next(previous_version, pending_tag.unwrap_or(random_tag)),
-            urgency: Urgency::Immediate,
-        };
-        self.sign_record(header, body)
-    }
-
-    /// It ends the name with `name_header`, and no other of the slot.
-    pub fn sign_withdrawal(&self, name_header: Header) -> Result<Arc<Record>, RecordError> {
-        let header = Header {
-            version: name_header.version.saturating_add(1),
-            urgency: Urgency::Immediate,
-            ..name_header
-        };
-        self.sign_record(header, Bytes::new())
-    }
-
-    /// Signs an empty record that supersedes the publication of the pending name with `tag`.
-    /// Returns `None` if every slot has a name.
-    pub fn sign_pending_withdrawal(
-        &self,
-        records: &RecordSet,
-        tag: u32,
-    ) -> Result<Option<Arc<Record>>, RecordError> {
-        let signer = self.credentials.key_pair.public_key();
-        let sign_in_slot = |&slot| {
-            let stored = records.get_named_record(signer, slot);
-            let version =
-                NameVersion::compute_next(stored.map(|stored| stored.header.version), tag);
-            self.sign_withdrawal(Header {
-                key: RecordKey {
-                    topic: NAMED_TEMPLATE_TOPIC,
-                    signer,
-                    slot,
-                },
-                // The version after a naming's is replayable, so this box would supersede it.
-                version: version.saturating_add(1),
-                urgency: Urgency::Immediate,
-            })
-        };
-        (records.list_free_slots(signer).first().map(sign_in_slot)).transpose()
-    }
-
     fn sign_record(&self, header: Header, body: Bytes) -> Result<Arc<Record>, RecordError> {
         let Credentials {
             operator, key_pair, ..
         } = &self.credentials;
         Record::sign(operator, key_pair, header, body)
-    }
-
-    /// Signs the stored membership record again, with the next version.
-    pub fn sign_membership_renewal(&self, records: &RecordSet) -> Option<Arc<Record>> {
-        let stored = records.get_by_key(&self.get_membership_key())?;
-        let header = Header {
-            version: compute_next_version(stored, &stored.body),
-            ..stored.header
-        };
-        self.sign_record(header, stored.body.clone()).ok()
     }
 
     pub fn register_publication(&mut self, record: Arc<Record>) {
@@ -289,10 +173,6 @@ impl OwnRecords {
     /// After a start from an old disk, the mesh can hold a higher version than this box signed.
     /// Returns what to publish again if `received` is one. Adopts the certificate of a later generation.
     pub fn plan_republication(&mut self, received: &Record) -> Option<(Bytes, Urgency)> {
-        // The higher version may be a confirmed name.
-        if is_named_slot(&received.header.key) {
-            return None;
-        }
         let (own, republish_count) = (self.published.get_mut(&received.header.key))
             .filter(|(_, count)| *count < MAX_REPUBLISH_COUNT)?;
         *republish_count += 1;

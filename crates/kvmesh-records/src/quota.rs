@@ -56,11 +56,6 @@ impl Quota {
         Some(evicted.into_iter().map(|(slot, _)| slot).collect())
     }
 
-    /// Whether one more record fits within `max_total_bytes`.
-    pub fn has_space(&self, body_bytes: usize, max_total_bytes: usize) -> bool {
-        self.total_bytes + body_bytes + RECORD_OVERHEAD_BYTES <= max_total_bytes
-    }
-
     pub fn free_slot(&mut self, signer: NodeId, slot: u128) {
         self.set_size(signer, slot, None);
     }

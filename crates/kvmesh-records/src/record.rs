@@ -15,8 +15,7 @@ use crate::content::{
     Content, Member, MemberRecord, MembershipBody, PublishedTemplate, TemplateMetadata,
 };
 use crate::error::RecordError;
-use crate::named_template::{BODY_PREFIX, NamedTemplate};
-use crate::topic::{RecordKey, Topic, Urgency, is_named_slot};
+use crate::topic::{RecordKey, Topic, Urgency};
 
 pub const MAX_MEMBER_COUNT: usize = 4096;
 pub const MAX_TEMPLATE_BYTES: usize = 64 << 10;
@@ -136,26 +135,7 @@ impl Record {
 
     /// The ID breaks ties, so that all boxes choose the same of two concurrent changes.
     pub fn is_newer_than(&self, other: &Self) -> bool {
-        let get_rank = |record: &Self| {
-            (
-                record.is_name_or_withdrawal(),
-                record.header.version,
-                record.id,
-            )
-        };
-        get_rank(self) > get_rank(other)
-    }
-
-    /// Like [`RecordKey::requires_confirmation`], but false for an advertisement in a named slot.
-    pub fn requires_confirmation(&self) -> bool {
-        self.header.key.topic.is_operator_topic() || self.is_name_or_withdrawal()
-    }
-
-    /// Releases before 0.5.0 put advertisements into the named slots too. Those never supersede a
-    /// name, and have the quota of the other advertisements.
-    pub fn is_name_or_withdrawal(&self) -> bool {
-        is_named_slot(&self.header.key)
-            && (self.body.is_empty() || self.body.starts_with(BODY_PREFIX.as_bytes()))
+        (self.header.version, self.id) > (other.header.version, other.id)
     }
 }
 
@@ -226,11 +206,6 @@ fn decode_content(
                     limits.slot_count,
                     limits.body_bytes
                 )));
-            }
-            if is_named_slot(&header.key)
-                && let Some(template) = NamedTemplate::decode(body)
-            {
-                return Ok(Content::NamedTemplate(template));
             }
             Ok(Content::Member(MemberRecord {
                 topic,

@@ -10,12 +10,11 @@ use kvmesh_core::identity::{NodeId, PublicKey};
 use crate::buckets::{BUCKET_COUNT, get_bucket_index};
 use crate::content::{Content, Member, PublishedTemplate};
 use crate::error::InsertError;
-use crate::name_version::are_concurrent_names;
 use crate::quota::Quota;
 use crate::record::{MAX_MEMBER_COUNT, REVOKING_CLOSURE_VERSION, Record, RecordId, derive_slot};
 use crate::superseded::SupersededRecords;
 use crate::template_history::SeenRevisions;
-use crate::topic::{CONCURRENT_NAME_LIMITS, MemberTopic, NAMED_TEMPLATE_LIMITS, RecordKey, Topic};
+use crate::topic::{MemberTopic, RecordKey, Topic};
 
 /// The boxes that must have an operator change on flash before it is confirmed.
 pub const REPLICA_COUNT: usize = 3;
@@ -33,11 +32,7 @@ pub struct RecordSet {
     admitted_boxes: BTreeMap<PublicKey, Vec<NodeId>>,
     /// The last membership record of each box that a closure has unlisted here. Boxes do not exchange these.
     expelled_memberships: BTreeMap<NodeId, Arc<Record>>,
-    /// Names and withdrawals from flash that wait for their signer's membership record.
-    unlisted_names: BTreeMap<RecordId, Arc<Record>>,
     quotas: BTreeMap<MemberTopic, Quota>,
-    pub(crate) named_template_quota: Quota,
-    concurrent_name_quota: Quota,
     bucket_digests: [u64; BUCKET_COUNT],
     confirmed_digest: u64,
     members: BTreeMap<NodeId, Arc<Member>>,
@@ -47,7 +42,7 @@ pub struct RecordSet {
 }
 
 fn may_be_retained(record: &Record) -> bool {
-    record.header.key.topic.retains_superseded() || record.is_name_or_withdrawal()
+    record.header.key.topic.retains_superseded()
 }
 
 impl RecordSet {
@@ -61,10 +56,7 @@ impl RecordSet {
             trust_counts: BTreeMap::new(),
             admitted_boxes: BTreeMap::new(),
             expelled_memberships: BTreeMap::new(),
-            unlisted_names: BTreeMap::new(),
             quotas: BTreeMap::new(),
-            named_template_quota: Quota::new(NAMED_TEMPLATE_LIMITS),
-            concurrent_name_quota: Quota::new(CONCURRENT_NAME_LIMITS),
             bucket_digests: [0; BUCKET_COUNT],
             confirmed_digest: 0,
             members: BTreeMap::new(),
@@ -90,43 +82,7 @@ impl RecordSet {
                 records.record_expulsion(record);
             }
         }
-        records.retain_unlisted_names(stored_records);
         records
-    }
-
-    /// Call after inserting `stored_records`. A name may be the last copy, while the segment with its
-    /// signer's membership is unreadable or damaged.
-    pub fn retain_unlisted_names(&mut self, stored_records: &[Arc<Record>]) {
-        let keys = stored_records.iter().map(|record| record.header.key);
-        let known_signers: BTreeSet<_> = (keys.filter(|key| key.topic == Topic::Membership))
-            .map(|key| key.signer)
-            .collect();
-        for record in stored_records {
-            let signer = &record.header.key.signer;
-            if record.is_name_or_withdrawal()
-                && !known_signers.contains(signer)
-                && !self.members.contains_key(signer)
-                && !self.is_revoked(signer)
-            {
-                self.unlisted_names.insert(record.id, record.clone());
-            }
-        }
-    }
-
-    /// Such a record must stay on flash.
-    pub fn get_unlisted_name(&self, id: &RecordId) -> Option<&Arc<Record>> {
-        self.unlisted_names.get(id)
-    }
-
-    /// Iterates over the records of `signer` that would take effect with its membership record.
-    pub(crate) fn iter_unlisted_names(&self, signer: NodeId) -> impl Iterator<Item = &Arc<Record>> {
-        let records =
-            (self.unlisted_names.values()).filter(move |record| record.header.key.signer == signer);
-        records.clone().filter(move |record| {
-            (records.clone())
-                .filter(|other| other.header.key == record.header.key)
-                .all(|other| !other.is_newer_than(record) || are_concurrent_names(record, other))
-        })
     }
 
     /// Returns the records that are no longer stored: replaced, evicted or unauthorized.
@@ -154,9 +110,6 @@ impl RecordSet {
         {
             removed.extend(self.retain_superseded(replaced, record));
         }
-        for evicted_key in replaced_keys.iter().filter(|other| **other != key) {
-            removed.extend(self.remove_concurrent_names(evicted_key));
-        }
         self.records_by_key.insert(key, record.clone());
         self.records_by_id.insert(record.id, record.clone());
         self.toggle_digest(record);
@@ -164,12 +117,6 @@ impl RecordSet {
             self.expelled_memberships.remove(&member.id);
             self.members.insert(member.id, member.clone());
             self.member_list.take();
-            let names: Vec<_> = (self.unlisted_names)
-                .extract_if(.., |_, name| name.header.key.signer == member.id)
-                .collect();
-            for (_, name) in names {
-                _ = self.insert(&name);
-            }
         }
         if key.topic.is_revocation_topic() {
             self.apply_revocation(record, &mut removed);
@@ -214,44 +161,11 @@ impl RecordSet {
 
     fn evict_superseded(&mut self, latest: &Record) -> Vec<Arc<Record>> {
         let seen_revisions = SeenRevisions::load_for_record(self, latest);
-        let mut evicted = self.superseded.evict_records(latest, &seen_revisions);
+        let evicted = self.superseded.evict_records(latest, &seen_revisions);
         for record in &evicted {
             self.removed_bytes += record.encoded.len() as u64;
         }
-        if latest.is_name_or_withdrawal() {
-            evicted.extend(self.apply_concurrent_name_quota(latest.header.key));
-        }
         evicted
-    }
-
-    /// Call after a change of the concurrent names of `key`. Returns the evicted records.
-    fn apply_concurrent_name_quota(&mut self, key: RecordKey) -> Vec<Arc<Record>> {
-        let sizes = (self.superseded.get_by_key(&key).iter()).map(|record| record.encoded.len());
-        let evicted_slots = (sizes.reduce(|sum, size| sum + size))
-            .and_then(|size| (self.concurrent_name_quota).allocate_slot(key.signer, key.slot, size))
-            .unwrap_or_else(|| vec![(key.signer, key.slot)]);
-        (evicted_slots.into_iter())
-            .flat_map(|(signer, slot)| {
-                self.remove_concurrent_names(&RecordKey {
-                    signer,
-                    slot,
-                    ..key
-                })
-            })
-            .collect()
-    }
-
-    /// `key` is that of a member's record.
-    fn remove_concurrent_names(&mut self, key: &RecordKey) -> Vec<Arc<Record>> {
-        if !key.requires_confirmation() {
-            return Vec::new();
-        }
-        self.concurrent_name_quota.free_slot(key.signer, key.slot);
-        let records = self.superseded.remove_key(key);
-        for record in &records {
-            self.removed_bytes += record.encoded.len() as u64;
-        }
-        records
     }
 
     /// Removes the records of the boxes that a revocation or an invitation closure excludes.
@@ -311,7 +225,6 @@ impl RecordSet {
                 }
                 self.record_expulsion(&record);
                 removed.push(record);
-                removed.extend(self.remove_concurrent_names(key));
             }
         }
     }
@@ -331,7 +244,7 @@ impl RecordSet {
     fn toggle_digest(&mut self, record: &Record) {
         let bits = u64::from_le_bytes(record.id.0);
         self.bucket_digests[get_bucket_index(record.id)] ^= bits;
-        if record.requires_confirmation() {
+        if record.header.key.requires_confirmation() {
             self.confirmed_digest ^= bits;
         }
     }
@@ -339,7 +252,12 @@ impl RecordSet {
     fn is_authorized(&self, record: &Record) -> bool {
         match &record.content {
             Content::Membership(member) => self.is_admitted(&member.id, &member.invitation),
-            Content::NamedTemplate(_) => self.members.contains_key(&record.header.key.signer),
+            Content::Member(record)
+                if record.topic == MemberTopic::TemplateAdvertisement
+                    && record.slot >= record.topic.get_slot_count() =>
+            {
+                false
+            }
             Content::Member(record) => {
                 self.members.contains_key(&record.signer)
                     && (record.topic != MemberTopic::DigestList
@@ -360,12 +278,6 @@ impl RecordSet {
             None => Some(Vec::new()),
         };
         let slots = slots.ok_or(InsertError::QuotaExceeded)?.into_iter();
-        if let Some(replaced) = self.get_by_key(&key).cloned()
-            && replaced.is_name_or_withdrawal() != record.is_name_or_withdrawal()
-            && let Some(quota) = self.get_quota(&replaced)
-        {
-            quota.free_slot(key.signer, key.slot);
-        }
         Ok(slots
             .map(|(signer, slot)| RecordKey {
                 signer,
@@ -380,9 +292,6 @@ impl RecordSet {
         let Topic::Member(topic) = record.header.key.topic else {
             return None;
         };
-        if record.is_name_or_withdrawal() {
-            return Some(&mut self.named_template_quota);
-        }
         Some((self.quotas.entry(topic)).or_insert_with(|| Quota::new(topic.get_limits())))
     }
 
@@ -489,8 +398,7 @@ impl RecordSet {
         self.records_by_key.get(key)
     }
 
-    /// Whether the record `id` is stored and in effect. All closures of an invitation are in effect,
-    /// and so are concurrent names.
+    /// Whether the record `id` is stored and in effect. All closures of an invitation are in effect.
     pub fn is_in_effect(&self, id: &RecordId) -> bool {
         self.records_by_id.contains_key(id)
             || (self.superseded.get_by_id(id))
@@ -518,21 +426,10 @@ impl RecordSet {
         (self.iter_after(cursor)).take_while(|record| record.header.key.topic.is_revocation_topic())
     }
 
-    /// Like [`Self::iter_after`], with each named slot's concurrent records after its latest.
-    pub fn iter_with_concurrent_names(
-        &self,
-        cursor: Option<RecordKey>,
-    ) -> impl Iterator<Item = &Arc<Record>> {
-        self.iter_after(cursor).flat_map(|latest| {
-            let concurrent = (latest.is_name_or_withdrawal())
-                .then(|| self.superseded.get_by_key(&latest.header.key));
-            std::iter::once(latest).chain(concurrent.unwrap_or_default())
-        })
-    }
-
-    /// Like [`Self::iter_with_concurrent_names`], for the records that require a confirmation.
+    /// Like [`Self::iter_after`], for the records that require a confirmation.
     pub fn iter_confirmed(&self, cursor: Option<RecordKey>) -> impl Iterator<Item = &Arc<Record>> {
-        (self.iter_with_concurrent_names(cursor)).filter(|record| record.requires_confirmation())
+        self.iter_after(cursor)
+            .filter(|record| record.header.key.requires_confirmation())
     }
 
     pub fn has_revocations(&self) -> bool {
@@ -601,8 +498,7 @@ impl RecordSet {
 
     /// Returns the digest of the records of [`Self::iter_confirmed`], in constant time.
     pub fn compute_confirmed_digest(&self) -> u64 {
-        // Rotated, so that it does not cancel out in a combination with the superseded digest.
-        self.confirmed_digest ^ self.superseded.name_digest.rotate_left(1)
+        self.confirmed_digest
     }
 
     pub fn compute_digest(&self) -> u64 {

@@ -1,5 +1,4 @@
 //! The operator records that a newer one of the same key has superseded, and that boxes retain.
-//! Also the names that a newer record of their slot does not replace, which stay in effect.
 //!
 //! Boxes before 0.5.0 store one record per key, and would download these again at every sync. So
 //! they have their own digests and listing. See journal/template-history.md.
@@ -11,23 +10,18 @@ use std::sync::Arc;
 
 use crate::buckets::{BUCKET_COUNT, get_bucket_index, is_in_buckets};
 use crate::content::Content;
-use crate::name_version::are_concurrent_names;
 use crate::record::{COMPATIBILITY_CLOSURE_VERSION, Record, RecordId};
 use crate::template_history::SeenRevisions;
 use crate::topic::RecordKey;
 
 /// Boxes retain this many earlier revisions of each template, and this many earlier texts.
 pub const HISTORY_LENGTH: u8 = 8;
-/// Of one named slot, beside its latest record.
-const MAX_CONCURRENT_NAME_COUNT: usize = 3;
 
 pub struct SupersededRecords {
     /// Newest first.
     records_by_key: BTreeMap<RecordKey, Vec<Arc<Record>>>,
     records_by_id: BTreeMap<RecordId, Arc<Record>>,
     bucket_digests: [u64; BUCKET_COUNT],
-    /// Of the concurrent names and their withdrawals.
-    pub(crate) name_digest: u64,
 }
 
 impl SupersededRecords {
@@ -36,7 +30,6 @@ impl SupersededRecords {
             records_by_key: BTreeMap::new(),
             records_by_id: BTreeMap::new(),
             bucket_digests: [0; BUCKET_COUNT],
-            name_digest: 0,
         }
     }
 
@@ -61,15 +54,7 @@ impl SupersededRecords {
         let records = self.records_by_key.entry(latest.header.key).or_default();
         let max_count = usize::from(HISTORY_LENGTH) + 1;
         let (mut revision_count, mut text_digests) = (0, BTreeSet::new());
-        let all_records = records.clone();
         let mut is_retained = |record: &Record| match &record.content {
-            _ if !record.header.key.topic.is_operator_topic() => {
-                let is_concurrent = (all_records.iter().map(Arc::as_ref).chain([latest]))
-                    .filter(|other| other.is_newer_than(record))
-                    .all(|newer| are_concurrent_names(record, newer));
-                revision_count += usize::from(is_concurrent);
-                is_concurrent && revision_count <= MAX_CONCURRENT_NAME_COUNT + 1
-            }
             // Staging and republishing repeat a text, and must not evict an earlier one.
             Content::Template(template) => {
                 revision_count += 1;
@@ -89,18 +74,9 @@ impl SupersededRecords {
         evicted
     }
 
-    pub(crate) fn remove_key(&mut self, key: &RecordKey) -> Vec<Arc<Record>> {
-        let records = self.records_by_key.remove(key).unwrap_or_default();
-        self.remove_ids(&records);
-        records
-    }
-
     fn toggle_digests(&mut self, record: &Record) {
         let bits = u64::from_le_bytes(record.id.0);
         self.bucket_digests[get_bucket_index(record.id)] ^= bits;
-        if record.is_name_or_withdrawal() {
-            self.name_digest ^= bits;
-        }
     }
 
     fn remove_ids(&mut self, records: &[Arc<Record>]) {

@@ -1,7 +1,5 @@
 //! The kinds of record, their keys and their limits.
 
-use std::ops::Range;
-
 use kvmesh_core::identity::PublicKey;
 use serde::{Deserialize, Serialize};
 
@@ -45,7 +43,7 @@ impl MemberTopic {
     /// The number of records of this topic that one member may hold.
     pub const fn get_slot_count(self) -> u16 {
         match self {
-            Self::TemplateAdvertisement => NAMED_TEMPLATE_SLOTS.start as u16,
+            Self::TemplateAdvertisement => 24,
             Self::Evidence => CONTEXT_SIZE_SLOT,
             Self::DigestList => self.get_limits().slot_count as u16,
         }
@@ -75,10 +73,9 @@ pub struct RecordKey {
 }
 
 impl RecordKey {
-    /// Whether a command waits until three boxes have saved the record: the operator's records,
-    /// named templates and their withdrawals. Such a record is saved and passed on without delay.
+    /// Whether a command waits until the record is confirmed. It is saved and passed on without delay.
     pub fn requires_confirmation(&self) -> bool {
-        self.topic.is_operator_topic() || is_named_slot(self)
+        self.topic.is_operator_topic()
     }
 }
 
@@ -88,8 +85,8 @@ pub enum MemberTopic {
     /// Signed and read only by releases before 0.5.0. A box stores the same ones as they do, from
     /// trusted boxes only, because every sync in a mixed mesh would otherwise list the difference.
     DigestList,
-    /// A marked template that several boxes have used. 24 slots of 64 KB, 128 KB in all. Each
-    /// [`crate::NamedTemplate`] has one of 8 further slots.
+    /// A marked template that several boxes have used. 24 slots of 64 KB, 128 KB in all. Releases
+    /// up to 0.7.0 signed 8 further slots, which are only read for their names.
     TemplateAdvertisement,
     /// Proof that a box signed wrong state. 3 slots of 2 KB, and [`CONTEXT_SIZE_SLOT`].
     Evidence,
@@ -120,28 +117,3 @@ pub enum Urgency {
 /// The slot of [`MemberTopic::Evidence`] with a box's context size and former keys. Every release
 /// forwards it.
 pub const CONTEXT_SIZE_SLOT: u16 = 3;
-
-pub const NAMED_TEMPLATE_TOPIC: Topic = Topic::Member(MemberTopic::TemplateAdvertisement);
-pub(crate) const NAMED_TEMPLATE_SLOTS: Range<u128> = 24..32;
-/// Separate from the advertisements' limits, so that neither kind of record evicts the other.
-pub(crate) const NAMED_TEMPLATE_LIMITS: TopicLimits = TopicLimits {
-    slot_count: NAMED_TEMPLATE_SLOTS.end - NAMED_TEMPLATE_SLOTS.start,
-    body_bytes: 64 << 10,
-    // A box with an old disk does not see its earlier names.
-    member_bytes: 2 * MAX_NAMED_MEMBER_BYTES,
-    // A box sees neither concurrent namings nor those across a partition, which must evict nothing.
-    total_bytes: 2 * MAX_NAMED_TOTAL_BYTES,
-};
-/// For the names that share a slot with a newer one.
-pub(crate) const CONCURRENT_NAME_LIMITS: TopicLimits = TopicLimits {
-    total_bytes: 2 << 20,
-    ..NAMED_TEMPLATE_LIMITS
-};
-/// A box refuses to name a text beyond this size of its own names' bodies.
-pub(crate) const MAX_NAMED_MEMBER_BYTES: usize = 64 << 10;
-/// A box refuses to name a text beyond this memory for all members' named templates.
-pub(crate) const MAX_NAMED_TOTAL_BYTES: usize = 8 << 20;
-
-pub(crate) fn is_named_slot(key: &RecordKey) -> bool {
-    key.topic == NAMED_TEMPLATE_TOPIC && NAMED_TEMPLATE_SLOTS.contains(&key.slot)
-}

@@ -90,8 +90,6 @@ pub struct MeshView {
     pub box_id: NodeId,
     pub operator: PublicKey,
     pub(crate) records: RecordSet,
-    /// A segment that [`Self::load`] could not read.
-    pub(crate) unread_segment_index: Option<u64>,
 }
 
 impl MeshView {
@@ -107,7 +105,6 @@ impl MeshView {
             box_id: PublicKey(*box_id),
             operator,
             records,
-            unread_segment_index: None,
         })
     }
 
@@ -123,13 +120,12 @@ impl MeshView {
 
     /// Reads the records on the disk of a stopped box.
     pub async fn load(disk: &dyn Disk, credentials: &Credentials) -> Result<Self, MeshError> {
-        let (storage, stored_records) = Storage::load(disk, &credentials.operator).await?;
+        let (_, stored_records) = Storage::load(disk, &credentials.operator).await?;
         let records = RecordSet::from_stored(credentials.operator, &stored_records);
         Ok(Self {
             box_id: credentials.key_pair.public_key(),
             operator: credentials.operator,
             records,
-            unread_segment_index: storage.unread_indexes.first().copied(),
         })
     }
 

@@ -113,16 +113,6 @@ impl Client {
         self.parse_body(self.check_response(self.send_get_request(path))?, path)
     }
 
-    /// Returns `None` if the box has no route for `path`.
-    pub fn get_optional_json<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<Option<T>> {
-        match self.send_get_request(path) {
-            Ok(response) if response.status() == StatusCode::NOT_FOUND => Ok(None),
-            result => self
-                .parse_body(self.check_response(result)?, path)
-                .map(Some),
-        }
-    }
-
     fn send_get_request(&self, path: &str) -> Result<Response<Body>, ureq::Error> {
         self.authorize(self.agent.get(format!("{}{path}", self.url)))
             .call()

@@ -121,7 +121,7 @@ impl SharedTexts {
             })?;
             let removed_texts = texts.extract_if(.., |_, other| other == text);
             removal.removed_names = removed_texts.map(|(name, _)| name).collect();
-            removal.overlapping_names = self.list_overlapping_names(text, &texts);
+            removal.overlapping_names = self.list_overlapping_names(text, &texts).await;
         }
         // The withdrawals go first: after a failure or a crash, the name remains for a repetition.
         let mut kept_texts = previous_texts.clone();
@@ -139,16 +139,20 @@ impl SharedTexts {
         Ok(removal)
     }
 
-    fn list_overlapping_names(&self, text: &str, other_texts: &TextsByName) -> Vec<String> {
+    async fn list_overlapping_names(&self, text: &str, other_texts: &TextsByName) -> Vec<String> {
         let mut names: Vec<_> = (other_texts.iter())
             .filter(|(_, other)| other.contains(text.trim()) || text.starts_with(*other))
             .map(|(name, _)| name.clone())
             .collect();
         if let Some(mesh) = self.node.mesh() {
-            let entries = mesh.list_named_templates().into_iter().filter(|entry| {
-                entry.author.id == mesh.local_id() && entry.template.text().contains(text.trim())
-            });
-            names.extend(entries.map(|entry| entry.template.name().to_owned()));
+            let listed_names = mesh.names().list_names().into_iter();
+            for listed in listed_names.filter(|listed| listed.author == mesh.local_id()) {
+                if let Ok(Some(selected)) = mesh.names().read_template(&listed.name).await
+                    && selected.template.text().contains(text.trim())
+                {
+                    names.push(listed.name.to_string());
+                }
+            }
         }
         names
     }

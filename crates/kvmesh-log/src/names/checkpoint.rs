@@ -115,7 +115,11 @@ impl NameCheckpoint {
         let marker = NameMarker::new(entry);
         let is_kept = |id: &EntryId| *id == entry.id() || entry.body().supersedes.contains(id);
         (marker.get_version() < self.min_version && !self.kept_ids.iter().any(is_kept))
-            || self.ended_markers.iter().any(|ended| ended.covers(marker))
+            || self.lists_marker(marker)
+    }
+
+    pub(super) fn lists_marker(&self, marker: NameMarker) -> bool {
+        self.ended_markers.iter().any(|ended| ended.covers(marker))
     }
 
     /// Returns the length of its longest list.

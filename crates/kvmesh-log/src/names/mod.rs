@@ -13,7 +13,9 @@ pub use checkpoint::NameCheckpoint;
 pub(crate) use checkpoint::NameMarker;
 pub use signing::{NameCommand, NameError, sign_kept_names};
 pub use template::{NAME_SEPARATOR, NamedTemplate};
-pub use view::{is_name_removed, list_author_namings, list_namings};
+pub use view::{
+    has_tagged_entry, has_withdrawal, is_name_removed, list_author_namings, list_namings,
+};
 
 #[cfg(test)]
 mod tests;

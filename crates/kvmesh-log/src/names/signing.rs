@@ -93,14 +93,14 @@ impl NameCommand<'_> {
     pub fn sign_withdrawal(
         &self,
         name: &str,
-        may_sign_repetition: bool,
+        may_sign_repetition: impl FnOnce() -> bool,
     ) -> Result<Change, NameError> {
         let key = self.create_key(name);
         let effective = self.register.get_effective(&key);
         let effective = effective.ok_or(NameError::UnknownName)?;
         let checkpoint = self.sign_checkpoint()?;
         if effective.body().value == Value::Removed
-            && !(may_sign_repetition && checkpoint.is_some())
+            && !(checkpoint.is_some() && may_sign_repetition())
         {
             return Ok(Change {
                 entries: vec![effective.clone()],

@@ -4,10 +4,12 @@
 use std::sync::Arc;
 
 use kvmesh_core::digest::Digest;
-use kvmesh_records::is_name_byte;
+use kvmesh_core::identity::PublicKey;
 
 use super::NameError;
 use crate::blob::TextBlob;
+use crate::entry::Entry;
+use crate::legacy;
 
 /// Separates the title from the digest. No published template has it in its name.
 pub const NAME_SEPARATOR: char = ':';
@@ -35,8 +37,18 @@ impl NamedTemplate {
         }))
     }
 
-    /// Returns `None` unless the name in `blob` is that of its text.
-    pub fn verify(blob: &TextBlob) -> Option<Self> {
+    /// Returns `None` unless `blob` has the text of `naming`, under a name that ends with its digest.
+    pub fn decode(operator: &PublicKey, naming: &Entry, blob: &[u8]) -> Option<Self> {
+        Self::verify(&naming.decode_text(operator, blob).ok()?)
+    }
+
+    /// Like [`Self::decode`], for the blob of any naming, imported or not.
+    pub fn decode_blob(operator: &PublicKey, blob: &[u8]) -> Option<Self> {
+        let imported_text = || legacy::decode_texts(operator, blob).ok()?.pop();
+        Self::verify(&TextBlob::decode(blob).ok().or_else(imported_text)?)
+    }
+
+    fn verify(blob: &TextBlob) -> Option<Self> {
         let (title, _) = blob.name.split_once(NAME_SEPARATOR)?;
         let template = Self::new(title, &blob.text).ok()?;
         (template.name() == blob.name).then_some(template)
@@ -65,5 +77,7 @@ impl NamedTemplate {
 fn is_valid_title(title: &str) -> bool {
     title.len() <= MAX_TITLE_BYTES
         && title.starts_with(|character: char| character.is_ascii_alphanumeric())
-        && title.bytes().all(is_name_byte)
+        && title
+            .bytes()
+            .all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte))
 }

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use kvmesh_core::identity::NodeId;
 
+use super::NameMarker;
 use super::retention::get_rank;
-use crate::entry::{Entry, Key, NameHash};
+use crate::entry::{Entry, Key, NameHash, Value};
 use crate::register::Register;
 
 /// Four times what a box names itself, because a box with an old disk does not see its other names.
@@ -59,4 +60,22 @@ pub fn list_namings(register: &Register) -> Vec<&Arc<Entry>> {
 /// Whether the operator has removed `name`. That is permanent, and applies to all its authors.
 pub fn is_name_removed(register: &Register, name: NameHash) -> bool {
     register.get_effective(&Key::Template(name)).is_some()
+}
+
+/// Whether `author` has signed the file with `tag`, or its withdrawal.
+pub fn has_tagged_entry(register: &Register, author: NodeId, tag: u32) -> bool {
+    let mut entries = register.list_author_entries(author).into_iter();
+    entries.any(|entry| match &entry.body().value {
+        Value::NameCheckpoint(checkpoint) => checkpoint.lists_marker(NameMarker::Tagged(tag)),
+        _ => NameMarker::new(entry).covers(NameMarker::Tagged(tag)),
+    })
+}
+
+/// Whether `author` has ended `name`, which was a file with `tag`.
+pub fn has_withdrawal(register: &Register, author: NodeId, name: &str, tag: u32) -> bool {
+    let name = NameHash::compute(name);
+    match register.get_effective(&Key::Name { author, name }) {
+        Some(entry) => entry.body().value == Value::Removed,
+        None => has_tagged_entry(register, author, tag),
+    }
 }

@@ -8,6 +8,7 @@ mod currency_driver;
 mod directory;
 mod driver;
 mod handle;
+pub mod names;
 mod persistence;
 mod pull;
 mod quorum;

@@ -19,7 +19,7 @@ use super::segments::{DIRECTORY, Segments, format_segment_path, parse_segment_na
 const BLOB_NAME_PREFIX: &str = "blob-";
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
-fn format_blob_path(blob: &BlobRef) -> String {
+pub(super) fn format_blob_path(blob: &BlobRef) -> String {
     format!(
         "{DIRECTORY}/{BLOB_NAME_PREFIX}{}-{}",
         blob.digest, blob.size_bytes

@@ -9,7 +9,7 @@ use kvmesh_log::sync::{
     IdRange, ListResponse, MAX_CHUNK_BYTES, MAX_REQUESTED_ENTRY_COUNT, PeerState, Request, Summary,
     decode_entry_pages,
 };
-use kvmesh_log::{BlobRef, Entry, EntryError, EntryId, Insertion, Key, MAX_ENTRY_BYTES};
+use kvmesh_log::{BlobRef, Entry, EntryError, EntryId, Insertion, MAX_ENTRY_BYTES};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::calls::CallPolicy;
@@ -213,10 +213,8 @@ impl Log {
             }
         }
         let authors = received.iter().filter_map(|(_, encoded)| {
-            match Entry::load(&self.operator_key(), encoded).ok()?.body().key {
-                Key::Name { author, .. } => Some(author),
-                _ => None,
-            }
+            let entry = Entry::load(&self.operator_key(), encoded).ok()?;
+            entry.body().key.get_author()
         });
         for author in authors.collect::<BTreeSet<_>>() {
             self.fetch_author(peer, author, policy).await?;

@@ -14,6 +14,8 @@ use kvmesh_log::{BlobRef, Entry, EntryId, InsertError, Insertion, Key, Register}
 use kvmesh_records::Member;
 use rand::rngs::StdRng;
 
+use super::names::ReceiverBudget;
+
 /// The order of downloads: what requests insert comes before what only a rollback needs.
 const PUBLISHED_TEXT_RANK: u8 = 0;
 const OTHER_HEAD_RANK: u8 = 1;
@@ -63,6 +65,7 @@ pub(super) struct Replica {
     pub loaded_ids: BTreeSet<EntryId>,
     pub is_voter: bool,
     members: Arc<[Arc<Member>]>,
+    name_budget: ReceiverBudget,
 }
 
 impl Replica {
@@ -84,7 +87,10 @@ impl Replica {
             loaded_ids: BTreeSet::new(),
             is_voter: false,
             members: Arc::default(),
+            name_budget: ReceiverBudget::new(),
         };
+        // An empty list equals the default one, so `set_members` would skip it.
+        replica.register.set_members(members.clone());
         replica.set_members(members);
         replica
     }
@@ -95,7 +101,7 @@ impl Replica {
             if !self.register.contains(&entry.id()) {
                 self.loaded_ids.insert(entry.id());
             }
-            _ = self.register.insert(entry);
+            self.register.restore(entry);
         }
         self.apply_changes();
     }
@@ -116,6 +122,7 @@ impl Replica {
         if Arc::ptr_eq(&self.members, &members) {
             return false;
         }
+        self.register.set_members(members.clone());
         self.members = members;
         let has_changed = compute_set_digest(&self.register) != self.machine.digest();
         if has_changed {
@@ -127,13 +134,13 @@ impl Replica {
 
     /// The entries that belong on flash.
     pub fn list_stored_entries(&self) -> BTreeMap<EntryId, Arc<Entry>> {
-        let entries = self.register.iter();
+        let entries = self.register.iter_stored();
         entries.map(|entry| (entry.id(), entry.clone())).collect()
     }
 
     /// The blobs that belong on flash.
     pub fn list_retained_blobs(&self) -> BTreeSet<BlobRef> {
-        self.register.list_required_blobs()
+        self.register.list_stored_blobs()
     }
 
     pub fn has_blob(&self, blob: &BlobRef) -> bool {
@@ -153,7 +160,7 @@ impl Replica {
     ) -> Vec<Result<Insertion, InsertError>> {
         let results: Vec<_> = entries
             .iter()
-            .map(|entry| self.register.insert(entry.clone()))
+            .map(|entry| self.insert_entry(entry, source.is_some()))
             .collect();
         let new_entries: Vec<_> = std::iter::zip(entries, &results)
             .filter(|(_, result)| matches!(result, Ok(Insertion::Added { .. })))
@@ -174,6 +181,22 @@ impl Replica {
         self.machine
             .add_items(&new_ids, &links, topology.member_count, is_held, get_time());
         results
+    }
+
+    fn insert_entry(
+        &mut self,
+        entry: &Arc<Entry>,
+        is_from_peer: bool,
+    ) -> Result<Insertion, InsertError> {
+        let member_count = self.members.len();
+        if is_from_peer
+            && !self
+                .name_budget
+                .admit_entry(entry, &self.register, member_count)
+        {
+            return Err(InsertError::RateLimitExceeded);
+        }
+        self.register.insert(entry.clone())
     }
 
     /// Discards `bytes` unless an entry requires them.

@@ -2,7 +2,6 @@
 
 mod commands;
 mod context_sizes;
-mod quorum;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,31 +10,17 @@ use bytes::Bytes;
 use kvmesh_control::backoff::Backoff;
 use kvmesh_control::protocol::Request;
 use kvmesh_core::identity::NodeId;
-use kvmesh_records::{MeshError, REPLICA_COUNT, Record, Topic, ViewScope, encode_view};
+use kvmesh_records::{Record, ViewScope, encode_view};
 use tokio::time::{Instant, sleep};
 
 use super::calls::RetryPolicy;
-use super::handle::{MIN_CONGESTING_MEMBER_COUNT, Mesh};
+use super::handle::Mesh;
 
 /// How long one peer may take to download and save a change before another is asked.
 const PEER_SAVE_TIMEOUT: Duration = Duration::from_secs(20);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Mesh {
-    /// In a large mesh, hundreds of residents' boxes may need a quorum at once, so theirs are paced.
-    pub(super) fn select_quorum_policy(&self, is_operator_command: bool) -> RetryPolicy {
-        if is_operator_command || self.get_members().len() < MIN_CONGESTING_MEMBER_COUNT {
-            RetryPolicy::QUORUM
-        } else {
-            RetryPolicy::NORMAL.with_urgency(true)
-        }
-    }
-
-    fn select_confirmation_policy(&self, records: &[Arc<Record>]) -> RetryPolicy {
-        let is_operator_record = |record: &Arc<Record>| record.header.key.topic.is_operator_topic();
-        self.select_quorum_policy(records.iter().any(is_operator_record))
-    }
-
     /// Resolves once this box serves some peers after its start, or has found no synced peer in time.
     pub async fn wait_for_synced_peer(&self) {
         let is_pending = || {
@@ -79,54 +64,13 @@ impl Mesh {
         self.lock_state().records.get_template_version(name)
     }
 
-    /// Saves the inserted `records`, and waits until `save_on_peer` has succeeded on a quorum.
-    pub(super) async fn confirm_records<F: Future<Output = Option<()>>>(
-        &self,
-        records: &[Arc<Record>],
-        save_on_peer: impl Fn(NodeId) -> F,
-    ) -> Result<(), MeshError> {
-        self.check_current(records)?;
-        self.save_records().await?;
-        if self.list_quorum_members(&[]).1 < REPLICA_COUNT {
-            // An old disk can understate the size of the mesh.
-            self.catch_up().await?;
-        }
-        let policy = self.select_confirmation_policy(records);
-        let wait_until_superseded = async {
-            while self.check_current(records).is_ok() {
-                sleep(POLL_INTERVAL).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = wait_until_superseded => Err(MeshError::Superseded),
-            result = self.reach_quorum(&[], policy, save_on_peer) => self.check_current(records).and(result),
-        }
-    }
-
-    fn check_current(&self, records: &[Arc<Record>]) -> Result<(), MeshError> {
-        let state = self.lock_state();
-        // Closures take effect together, so none replaces another. A list of seen revisions only accompanies an edit.
-        let is_current = |record: &Arc<Record>| {
-            matches!(
-                record.header.key.topic,
-                Topic::InvitationClosure | Topic::TemplateHistory
-            ) || state.records.is_in_effect(&record.id)
-        };
-        if records.iter().all(is_current) {
-            Ok(())
-        } else {
-            Err(MeshError::Superseded)
-        }
-    }
-
     pub(super) async fn wait_until_saved(
         &self,
         peer: NodeId,
         records: &[Arc<Record>],
     ) -> Option<()> {
         let deadline = Instant::now() + PEER_SAVE_TIMEOUT;
-        let policy = self.select_confirmation_policy(records);
+        let policy = RetryPolicy::QUORUM;
         let mut poll_count = 0;
         for record in records {
             let request = self
@@ -150,11 +94,5 @@ impl Mesh {
             }
         }
         Some(())
-    }
-}
-
-impl From<crate::operator::ChangeError> for MeshError {
-    fn from(error: crate::operator::ChangeError) -> Self {
-        Self::Naming(error.to_string())
     }
 }

@@ -33,7 +33,7 @@ impl State {
         let signers: BTreeSet<_> = (self.records.iter_confirmed(None))
             .map(|record| record.header.key.signer)
             .collect();
-        let records = self.records.iter_with_concurrent_names(cursor);
+        let records = self.records.iter_after(cursor);
         records.filter(move |record| {
             let key = record.header.key;
             match key.topic {

@@ -17,6 +17,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc;
 
 use super::state::{MeshChange, State};
+use crate::log::names::Names;
 use crate::log::{CurrencyMonitor, Log};
 use crate::transport::Transport;
 
@@ -33,6 +34,7 @@ pub(super) struct Inner {
     pub transport: Transport,
     /// It locks `state`, so that is never held during a call into it.
     pub log: Log,
+    pub names: Names,
     pub local_id: NodeId,
     pub operator_key: PublicKey,
     pub fingerprint: Mutex<Fingerprint>,
@@ -67,6 +69,10 @@ impl Mesh {
 
     pub fn log(&self) -> &Log {
         &self.inner.log
+    }
+
+    pub fn names(&self) -> &Names {
+        &self.inner.names
     }
 
     pub fn local_id(&self) -> NodeId {

@@ -16,7 +16,6 @@ mod handle;
 mod join;
 mod join_schedule;
 mod merge;
-mod named_templates;
 mod persistence;
 mod revocations;
 mod server;
@@ -32,11 +31,11 @@ pub use crate::operator::{ChangeError, Operator};
 pub use handle::Mesh;
 pub use kvmesh_log::templates::PublishedTemplate;
 pub use kvmesh_records::{
-    Credentials, FormerKeys, HISTORY_LENGTH, HistoryError, InsertError, Invitation, KnownMembers,
+    Credentials, HISTORY_LENGTH, HistoryError, InsertError, Invitation, KnownMembers,
     MAX_BOXES_PER_OPEN_INVITATION, MAX_LABEL_BYTES, MAX_MEMBER_COUNT, MAX_RECORD_BYTES,
-    MAX_TEMPLATE_BYTES, Member, MemberRecord, MemberTopic, MeshError, MeshView, NAME_SEPARATOR,
-    NamedTemplate, NamedTemplateEntry, PendingName, REPLICA_COUNT, RecordError, Revision,
-    RevisionId, SignedChange, TemplateEdit, TemplateHistory, TemplateRevision, Urgency, ViewScope,
+    MAX_TEMPLATE_BYTES, Member, MemberRecord, MemberTopic, MeshError, MeshView, REPLICA_COUNT,
+    RecordError, Revision, RevisionId, SignedChange, TemplateEdit, TemplateHistory,
+    TemplateRevision, Urgency, ViewScope,
 };
 pub use state::{MeshChange, MeshConfig};
 pub use template_wait::TextTimeout;

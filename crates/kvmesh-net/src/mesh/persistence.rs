@@ -62,7 +62,6 @@ impl Mesh {
             let get_current = |id: &_| {
                 (state.records.get_by_id(id))
                     .or_else(|| state.records.get_expelled_membership(id))
-                    .or_else(|| state.records.get_unlisted_name(id))
                     .or_else(|| state.unimported_records.get(id))
                     .cloned()
             };
@@ -137,7 +136,6 @@ impl Mesh {
                 self.import_old_records(&records);
                 let mut state = self.lock_state();
                 state.receive_records(self.local_id(), &encoded);
-                state.records.retain_unlisted_names(&records);
             }
         }
     }

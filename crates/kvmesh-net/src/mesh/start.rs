@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use super::handle::{Inner, Mesh};
 use super::state::{MeshChange, MeshConfig, State};
+use crate::log::names::Names;
 use crate::log::{CurrencyDriver, Log, StoredLog};
 use crate::transport::{Service, Transport};
 
@@ -39,6 +40,7 @@ impl Mesh {
             stored_log,
         );
         let inner = Inner {
+            names: Names::new(log.clone(), credentials.key_pair.clone()),
             log,
             platform: platform.clone(),
             transport,
@@ -84,7 +86,10 @@ impl Mesh {
         };
         platform.spawn(currency_driver.run());
         platform.spawn(mesh.clone().retry_unread_segments());
-        mesh.load_pending_names().await;
+        let key_source = mesh.clone();
+        let collect_former_keys = Arc::new(move || key_source.collect_former_keys());
+        mesh.log().refresh_members();
+        mesh.names().start(collect_former_keys).await;
         Ok(mesh)
     }
 }

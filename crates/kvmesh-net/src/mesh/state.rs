@@ -24,7 +24,6 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
 use super::broadcast::state::BroadcastState;
-use super::named_templates::NameCommands;
 use crate::log::CurrencyMonitor;
 
 /// A box has lost its links if one fails and none was heard from for this long.
@@ -55,7 +54,6 @@ pub enum MeshChange {
 
 pub struct State {
     pub own_records: OwnRecords,
-    pub name_commands: NameCommands,
     pub local_id: NodeId,
     pub records: RecordSet,
     pub link_table: LinkTable,
@@ -106,7 +104,6 @@ impl State {
         let currency = CurrencyMonitor::new(records.members().len(), StdRng::from_rng(&mut rng));
         Self {
             own_records: OwnRecords::new(credentials, &records),
-            name_commands: NameCommands::default(),
             reconciler: Reconciler::new(
                 Instant::now(),
                 local_id,
@@ -229,7 +226,7 @@ impl State {
         self.unsaved_ids.insert(record.id);
         let save_delay = match record.header.key.topic {
             Topic::Membership => MEMBERSHIP_SAVE_DELAY,
-            Topic::Member(_) if !record.is_name_or_withdrawal() => MEMBER_RECORD_SAVE_DELAY,
+            Topic::Member(_) => MEMBER_RECORD_SAVE_DELAY,
             _ => Duration::ZERO,
         };
         advance_deadline(&mut self.save_deadline, now + save_delay);
@@ -267,9 +264,6 @@ impl State {
             }
         }
         self.driver_wakeup.notify_one();
-        if record.header.key.signer == self.local_id && record.is_name_or_withdrawal() {
-            self.name_commands.wakeup.notify_one();
-        }
         match &record.content {
             Content::Membership(member) => {
                 if removed_records.is_empty() {
@@ -287,7 +281,7 @@ impl State {
             Content::Template(_) => {
                 self.notify_subscribers(MeshChange::PublishedTemplates);
             }
-            Content::TemplateHistory(_) | Content::NamedTemplate(_) => {}
+            Content::TemplateHistory(_) => {}
             Content::Revocation(_) | Content::InvitationClosure(_) => {
                 let mut expels_box = record.header.key.topic == Topic::Revocation
                     || (removed_records.iter())

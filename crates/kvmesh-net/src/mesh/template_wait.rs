@@ -7,7 +7,6 @@ use kvmesh_log::currency::START_TIMEOUT;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::handle::Mesh;
-use crate::log::Log;
 
 /// From the last offer of a text. An unconfirmed edit can be lost with its box, and must not block
 /// its template permanently.
@@ -27,7 +26,7 @@ impl Mesh {
         let deadline = Instant::now() + START_TIMEOUT;
         let was_current = currency.is_current();
         currency.wait_until_current().await;
-        let is_known = || is_base || has_template(log, name);
+        let is_known = || is_base || has_template(self, name);
         if !is_known() && currency.is_current() {
             let wait_for_changes = async {
                 self.wait_for_first_merge().await;
@@ -48,34 +47,38 @@ impl Mesh {
                 _ = timeout_at(deadline, wait_for_changes) => {}
             }
         }
-        let text_wait = wait_for_text(log, name, !currency.is_eager());
+        let text_wait = wait_for_text(self, name, !currency.is_eager());
         // A text that is on flash must not time out after a wait that has lasted until `deadline`.
         let has_text = timeout_at(deadline.max(Instant::now() + POLL_INTERVAL), text_wait).await;
         Ok(has_text.map_err(|_| TextTimeout)? && currency.is_current())
     }
 }
 
-fn find_pending_text(log: &Log, name: &str) -> Option<BlobRef> {
-    log.get_pending_text(name)
+fn find_pending_text(mesh: &Mesh, name: &str) -> Option<BlobRef> {
+    let published_text = mesh.log().get_pending_text(name);
+    published_text.or_else(|| mesh.names().get_pending_text(name))
 }
 
 /// Whether this box has the template `name`, or the entry of its text.
-fn has_template(log: &Log, name: &str) -> bool {
-    find_pending_text(log, name).is_some()
-        || log
+fn has_template(mesh: &Mesh, name: &str) -> bool {
+    find_pending_text(mesh, name).is_some()
+        || mesh.names().has_name(name)
+        || mesh
+            .log()
             .get_published_template(name)
             .is_some_and(|template| template.text.is_some())
 }
 
 /// Returns false if no box offers the text of the entry in effect for `name`.
-async fn wait_for_text(log: &Log, name: &str, may_expedite: bool) -> bool {
-    if find_pending_text(log, name).is_none() {
+async fn wait_for_text(mesh: &Mesh, name: &str, may_expedite: bool) -> bool {
+    if find_pending_text(mesh, name).is_none() {
         return true;
     }
+    let log = mesh.log();
     let mut changes = log.subscribe();
-    while let Some(blob) = find_pending_text(log, name) {
+    while let Some(blob) = find_pending_text(mesh, name) {
         if log.has_blob(&blob) {
-            if log.load_templates().await && find_pending_text(log, name) != Some(blob) {
+            if log.load_templates().await && find_pending_text(mesh, name) != Some(blob) {
                 continue;
             }
         } else if log

@@ -35,8 +35,8 @@ pub fn has_new_text(mesh: &Mesh) -> bool {
 }
 
 pub fn list_names(mesh: &Mesh) -> Vec<String> {
-    let entries = mesh.list_named_templates().into_iter();
-    entries.map(|entry| entry.template.name().into()).collect()
+    let entries = mesh.names().list_names().into_iter();
+    entries.map(|entry| entry.name.to_string()).collect()
 }
 
 /// The other boxes in ID order, from the successor of the box `index` on.
@@ -105,12 +105,20 @@ fn name_and_withdrawal_reach_boxes_that_lost_packets_for_8_s() {
     run_with_seeds(async |seed| {
         let cluster = start_idle_cluster(seed, 10).await;
         let author = &cluster.meshes[0];
-        let withdrawn = author.name_template("first", "text 1").await.unwrap();
+        let withdrawn = author
+            .names()
+            .name_template("first", "text 1", 0)
+            .await
+            .unwrap();
         sleep_seconds(30).await;
         (cluster.network).set_packet_filter(|packet| packet.destination < 8);
         let change_names = async {
-            author.name_template("second", "text 2").await.unwrap();
-            (author.withdraw_named_template(withdrawn.name()).await).unwrap();
+            author
+                .names()
+                .name_template("second", "text 2", 0)
+                .await
+                .unwrap();
+            (author.names().withdraw_template(withdrawn.name(), 0).await).unwrap();
         };
         let end_loss = async {
             sleep_seconds(8).await;
@@ -311,7 +319,11 @@ fn request_after_a_start_waits_for_the_names_that_the_box_missed() {
         // The restarted box does not even list the author.
         cluster.start_box(8).await;
         sleep_seconds(30).await;
-        let template = cluster.meshes[8].name_template("a", "text").await.unwrap();
+        let template = cluster.meshes[8]
+            .names()
+            .name_template("a", "text", 0)
+            .await
+            .unwrap();
         cluster.start_box(7).await;
         // A full sync begins with a response of 1 KB.
         (cluster.network).set_packet_filter(|packet| packet.payload.len() < 1000);

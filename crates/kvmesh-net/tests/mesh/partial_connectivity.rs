@@ -105,14 +105,23 @@ fn of_two_restarted_boxes_the_one_that_missed_a_withdrawal_applies_it_and_refuse
     run_with_seeds(async |seed| {
         let mut cluster = start_idle_cluster(seed, 4).await;
         let author = cluster.meshes[0].clone();
-        let withdrawn = author.name_template("first", "text 1").await.unwrap();
+        let withdrawn = author
+            .names()
+            .name_template("first", "text 1", 0)
+            .await
+            .unwrap();
         sleep_seconds(30).await;
         cluster.network.kill_node(3);
         author
-            .withdraw_named_template(withdrawn.name())
+            .names()
+            .withdraw_template(withdrawn.name(), 0)
             .await
             .unwrap();
-        let template = author.name_template("second", "text 2").await.unwrap();
+        let template = author
+            .names()
+            .name_template("second", "text 2", 0)
+            .await
+            .unwrap();
         restart_first_and_last_box(&mut cluster).await;
         expect_refusal_by_last_box(&cluster, template.name()).await;
         assert!(
@@ -239,15 +248,24 @@ fn restarted_boxes_order_the_names_of_a_reused_slot() {
             let author = cluster.meshes[0].clone();
             for index in 0..8 {
                 let text = format!("{trial} {seed} {index}");
-                author.name_template("list", &text).await.unwrap();
+                author
+                    .names()
+                    .name_template("list", &text, 0)
+                    .await
+                    .unwrap();
             }
             sleep_seconds(30).await;
             cluster.network.kill_node(3);
             (author
-                .withdraw_named_template(&list_names(&author)[0])
+                .names()
+                .withdraw_template(&list_names(&author)[0], 0)
                 .await)
                 .unwrap();
-            let template = author.name_template("list", "new").await.unwrap();
+            let template = author
+                .names()
+                .name_template("list", "new", 0)
+                .await
+                .unwrap();
             restart_first_and_last_box(&mut cluster).await;
             expect_refusal_by_last_box(&cluster, template.name()).await;
         });

@@ -253,7 +253,8 @@ fn box_that_missed_an_unrelated_name_and_reaches_one_peer_answers() {
         let mut cluster = start_idle_cluster(1, 5).await;
         cluster.network.kill_node(4);
         cluster.meshes[0]
-            .name_template("soup", "text")
+            .names()
+            .name_template("soup", "text", 0)
             .await
             .unwrap();
         cluster.kill_boxes(&[1, 2, 3]);

@@ -37,11 +37,12 @@ fn request_finds_a_first_name_and_publication_in_a_large_mesh() {
             .map(|part| blake3::hash(&[part]).to_string())
             .collect();
         let template = cluster.meshes[0]
-            .name_template("recipes", &text)
+            .names()
+            .name_template("recipes", &text, 0)
             .await
             .unwrap();
         assert_lookups_succeed(&cluster, template.name(), |mesh| {
-            !mesh.list_named_templates().is_empty()
+            !mesh.names().list_names().is_empty()
         })
         .await;
         sleep_seconds(120).await;

@@ -7,7 +7,8 @@ use std::task::Poll;
 
 use kvmesh_core::template::normalize_text;
 use kvmesh_engine::{Message, Prompt, Role};
-use kvmesh_net::mesh::{Mesh, NamedTemplateEntry, TextTimeout};
+use kvmesh_net::log::names::{ListedName, SelectedName, TextUnavailable};
+use kvmesh_net::mesh::{Mesh, TextTimeout};
 
 use super::request::{Completion, CompletionRequest, SubmitError};
 use crate::node::Node;
@@ -22,6 +23,10 @@ pub enum SelectError {
         "the template {name:?} has a newer text, which this box could not download within a minute; try again, or run `kvmesh doctor`"
     )]
     TextTimeout { name: String },
+    #[error(
+        "this box can neither read nor download the text of {name:?}; try again, or run `kvmesh doctor`"
+    )]
+    TextUnavailable { name: String },
     #[error(
         "this box has no model {name:?}, but could not check for newer templates; try again, or run `kvmesh doctor`; it has: {available_names}"
     )]
@@ -45,6 +50,7 @@ pub enum SelectError {
 /// The loaded model, by itself or with a published or named template.
 pub struct SelectedModel {
     pub name: String,
+    /// [`Node::list_models`] omits that of a named template, which is on flash.
     pub template_text: Option<Arc<str>>,
     pub template_version: Option<u64>,
     /// Whether the box has read the quorum since its last start, pause or noticed outage, and has the
@@ -92,16 +98,28 @@ impl SelectedModel {
     }
 }
 
-impl From<&NamedTemplateEntry> for SelectedModel {
-    fn from(entry: &NamedTemplateEntry) -> Self {
-        let template = &entry.template;
+impl From<SelectedName> for SelectedModel {
+    fn from(selected: SelectedName) -> Self {
         Self {
-            name: template.name().to_owned(),
-            template_text: Some(template.text().into()),
+            name: selected.template.name().to_owned(),
+            template_text: Some(selected.template.text().clone()),
             template_version: None,
             is_template_current: None,
-            marks_text: !entry.is_private,
-            is_private: entry.is_private,
+            marks_text: !selected.is_private,
+            is_private: selected.is_private,
+        }
+    }
+}
+
+impl From<&ListedName> for SelectedModel {
+    fn from(listed: &ListedName) -> Self {
+        Self {
+            name: listed.name.to_string(),
+            template_text: None,
+            template_version: None,
+            is_template_current: None,
+            marks_text: false,
+            is_private: false,
         }
     }
 }
@@ -118,38 +136,35 @@ impl Node {
         name: Option<&str>,
         request: CompletionRequest,
     ) -> Result<(SelectedModel, Completion), SelectError> {
-        let mut selection = pin!(self.select_model(name));
-        let model = match futures::poll!(&mut selection) {
-            Poll::Ready(model) => model?,
-            Poll::Pending => {
-                let early_submission = self.submit_early(name.unwrap_or_default(), &request);
-                let model = selection.await?;
-                if let Some((early_model, completion)) = early_submission
-                    && early_model.has_same_prompt(&model)
-                {
-                    completion.monitor.discard_generation_time();
-                    return Ok((model, completion));
-                }
-                model
-            }
+        let name = name.unwrap_or_default();
+        let mut wait = pin!(self.wait_for_model(name));
+        let (early_submission, is_template_current) = match futures::poll!(&mut wait) {
+            Poll::Ready(result) => (None, result),
+            Poll::Pending => futures::join!(self.submit_early(name, &request), wait),
         };
+        let model = self.resolve_model(name, is_template_current?).await?;
+        if let Some((early_model, completion)) = early_submission
+            && early_model.has_same_prompt(&model)
+        {
+            completion.monitor.discard_generation_time();
+            return Ok((model, completion));
+        }
         let completion = self.submit(model.apply_template(request)?)?;
         Ok((model, completion))
     }
 
     /// An error is left to the submission after the wait, because a newer text may avoid it.
-    fn submit_early(
+    async fn submit_early(
         &self,
         name: &str,
         request: &CompletionRequest,
     ) -> Option<(SelectedModel, Completion)> {
-        let model = self.find_model(name)?;
+        let model = self.find_model(name).await.ok()??;
         // An old card can lack this box's own withdrawal, and a mark would serve the text again.
-        let is_own_name = |entry: &NamedTemplateEntry| {
-            entry.template.name() == model.name
-                && Some(entry.author.id) == self.mesh().map(Mesh::local_id)
+        let is_own_name = |listed: &ListedName| {
+            *listed.name == *model.name && Some(listed.author) == self.mesh().map(Mesh::local_id)
         };
-        if model.marks_text && self.mesh()?.list_named_templates().iter().any(is_own_name) {
+        if model.marks_text && self.mesh()?.names().list_names().iter().any(is_own_name) {
             return None;
         }
         let completion = self
@@ -183,12 +198,12 @@ impl Node {
     }
 
     /// Each usable name once.
-    fn list_named_templates(&self) -> Vec<NamedTemplateEntry> {
-        let mut templates: Vec<_> = (self.mesh().into_iter().flat_map(Mesh::list_named_templates))
-            .filter(|entry| !entry.is_removed)
-            .collect();
-        templates.dedup_by(|left, right| left.template.name() == right.template.name());
-        templates
+    fn list_named_templates(&self) -> Vec<ListedName> {
+        let names = self.mesh().map(|mesh| mesh.names().list_names());
+        let mut names = names.unwrap_or_default();
+        names.retain(|listed| !listed.is_removed);
+        names.dedup_by(|left, right| left.name == right.name);
+        names
     }
 
     fn list_base_and_published_models(&self) -> Vec<SelectedModel> {
@@ -221,27 +236,39 @@ impl Node {
     }
 
     /// An empty `name` selects the base model. Ollama's clients may append `:latest`.
-    fn find_model(&self, name: &str) -> Option<SelectedModel> {
+    fn find_base_or_published_model(&self, name: &str) -> Option<SelectedModel> {
         let is_requested = |model_name: &str| model_name == name || strip_tag(name) == model_name;
         let mut models = self.list_base_and_published_models();
         if name.is_empty() {
             return Some(models.swap_remove(0));
         }
-        if let Some(index) = models.iter().rposition(|model| is_requested(&model.name)) {
-            return Some(models.swap_remove(index));
+        let index = models.iter().rposition(|model| is_requested(&model.name))?;
+        Some(models.swap_remove(index))
+    }
+
+    async fn find_model(&self, name: &str) -> Result<Option<SelectedModel>, SelectError> {
+        match (self.find_base_or_published_model(name), self.mesh()) {
+            (None, Some(mesh)) => match mesh.names().read_template(strip_tag(name)).await {
+                Ok(selected) => Ok(selected.map(SelectedModel::from)),
+                Err(TextUnavailable) => Err(SelectError::TextUnavailable {
+                    name: name.to_owned(),
+                }),
+            },
+            (model, _) => Ok(model),
         }
-        let templates = self.list_named_templates();
-        let template = templates
-            .iter()
-            .find(|entry| is_requested(entry.template.name()));
-        template.map(SelectedModel::from)
     }
 
     /// Waits until the box has the current template of `name`, or may answer without it.
     pub async fn select_model(&self, name: Option<&str>) -> Result<SelectedModel, SelectError> {
         let name = name.unwrap_or_default();
+        let is_template_current = self.wait_for_model(name).await?;
+        self.resolve_model(name, is_template_current).await
+    }
+
+    /// Returns [`SelectedModel::is_template_current`].
+    async fn wait_for_model(&self, name: &str) -> Result<Option<bool>, SelectError> {
         let base_model = self
-            .find_model(name)
+            .find_base_or_published_model(name)
             .filter(|model| model.template_text.is_none());
         let is_template_current = match self.mesh() {
             None if base_model.is_some() => None,
@@ -261,7 +288,15 @@ impl Node {
                 })?)
             }
         };
-        if let Some(model) = self.find_model(name) {
+        Ok(is_template_current)
+    }
+
+    async fn resolve_model(
+        &self,
+        name: &str,
+        is_template_current: Option<bool>,
+    ) -> Result<SelectedModel, SelectError> {
+        if let Some(model) = self.find_model(name).await? {
             return Ok(SelectedModel {
                 is_template_current,
                 ..model

@@ -5,7 +5,6 @@ use std::sync::Arc;
 use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_core::layout::{Boundaries, Layout, count_common_tokens};
 use kvmesh_engine::{Prompt, Role};
-use kvmesh_net::mesh::Mesh;
 
 use super::published::PublishedText;
 use super::{Template, TemplateRegistry};
@@ -112,11 +111,14 @@ impl TemplateRegistry {
 
     /// Every box has such a text already, and only its author can withdraw it.
     fn is_named_by_other_box(&self, text: &str) -> bool {
-        (self.env.mesh.iter().flat_map(Mesh::list_named_templates)).any(|entry| {
-            !entry.is_removed
-                && entry.author.id != self.env.local_id()
-                && entry.template.text() == text
-        })
+        let names = self
+            .env
+            .mesh
+            .iter()
+            .flat_map(|mesh| mesh.names().list_names());
+        names
+            .filter(|listed| !listed.is_removed && listed.author != self.env.local_id())
+            .any(|listed| listed.has_text(text))
     }
 
     /// The start of the first system message that the request or the resident marked as shareable.

@@ -187,7 +187,10 @@ fn record_observable_times(name: &'static str, probe: Probe, policy: Policy) -> 
                     assert!(answer.sources.fetched_tokens > 0, "{answer:?}");
                 }
                 Probe::RecordWrite => {
-                    let naming = mesh.get_mesh(1).name_template("title", "a named text");
+                    let naming = mesh
+                        .get_mesh(1)
+                        .names()
+                        .name_template("title", "a named text", 0);
                     let publication = mesh.publish_template("house", "a published text");
                     futures::join!(naming, publication).0.unwrap();
                 }

@@ -150,7 +150,8 @@ fn named_text_of_a_neighbor_is_not_listed_as_marked_here() {
         let mesh = TestMesh::start(3, Settings::default()).await;
         let text = create_text("word", 300) + "end";
         mesh.get_mesh(0)
-            .name_template("title", &text)
+            .names()
+            .name_template("title", &text, 0)
             .await
             .unwrap();
         sleep_seconds(60).await;

@@ -99,7 +99,6 @@ fn run_steps(
     for (replica_index, step) in steps {
         let replica = &mut replicas[replica_index];
         let view = MeshView {
-            unread_segment_index: None,
             box_id: get_member_id(replica_index as u8),
             operator: public_key,
             records: RecordSet::from_stored(public_key, replica),

@@ -104,7 +104,9 @@ impl From<SelectError> for ApiError {
             SelectError::UnreadableFiles { .. } => {
                 (StatusCode::SERVICE_UNAVAILABLE, "unreadable_files")
             }
-            SelectError::TextTimeout { .. } | SelectError::NotCurrent { .. } => {
+            SelectError::TextTimeout { .. }
+            | SelectError::TextUnavailable { .. }
+            | SelectError::NotCurrent { .. } => {
                 (StatusCode::SERVICE_UNAVAILABLE, "templates_outdated")
             }
             SelectError::NotFound { .. } => (StatusCode::NOT_FOUND, "model_not_found"),

@@ -9,12 +9,15 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use kvmesh_core::template::MAX_TEMPLATE_TEXT_BYTES;
+use kvmesh_net::log::names::{ListedName, NamingError};
+use kvmesh_net::mesh::{ChangeError, Mesh};
 use serde::{Deserialize, Serialize};
 
 use super::body::JsonBody;
 use super::json_limits::check_count;
-use super::records::{check_named_text_size, convert_error, get_mesh};
+use super::records::{check_named_text_size, get_mesh};
 use super::{ApiError, Server};
+use crate::client::UNCONFIRMED_CODE;
 use crate::shared_texts::{check_shareable_text, save_withdrawals};
 use crate::template_file::prepare_template_text;
 
@@ -25,6 +28,16 @@ pub const WITHDRAWAL_PATH: &str = "/admin/named-templates/withdrawal";
 pub struct NamingRequest {
     pub title: String,
     pub text: String,
+    /// By the client's clock, because a box has none. It orders the commands of a box's cards.
+    #[serde(default)]
+    pub issued_unix_ms: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct WithdrawalRequest {
+    pub name: String,
+    #[serde(default)]
+    pub issued_unix_ms: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -36,7 +49,9 @@ pub struct TemplateName {
 pub struct NamedTemplateSummary {
     pub name: String,
     pub size_bytes: usize,
+    /// The start of the ID for a revoked box.
     pub author_label: String,
+    pub is_author_revoked: bool,
     pub is_own: bool,
     pub is_removed: bool,
 }
@@ -55,16 +70,45 @@ async fn list_templates(State(server): State<Arc<Server>>) -> Json<Vec<NamedTemp
     let Some(mesh) = server.node.mesh() else {
         return Json(Vec::new());
     };
-    let summaries = (mesh.list_named_templates().into_iter())
-        .map(|entry| NamedTemplateSummary {
-            name: entry.template.name().to_owned(),
-            size_bytes: entry.template.text().len(),
-            author_label: entry.author.label.clone(),
-            is_own: entry.author.id == mesh.local_id(),
-            is_removed: entry.is_removed,
-        })
-        .filter(|summary| summary.is_own || !summary.is_removed);
-    Json(summaries.collect())
+    let summarize_name = |listed: ListedName| {
+        let author = mesh.get_member(&listed.author);
+        NamedTemplateSummary {
+            name: listed.name.to_string(),
+            size_bytes: listed.size_bytes,
+            is_author_revoked: author.is_none(),
+            author_label: author.map_or(format!("{:?}", listed.author), |author| {
+                author.label.clone()
+            }),
+            is_own: listed.author == mesh.local_id(),
+            is_removed: listed.is_removed,
+        }
+    };
+    let summaries = mesh.names().list_names().into_iter().map(summarize_name);
+    Json(Vec::from_iter(
+        summaries.filter(|summary| summary.is_own || !summary.is_removed),
+    ))
+}
+
+fn convert_error(mesh: &Mesh, error: NamingError) -> ApiError {
+    let create_error = |message| ApiError::new(StatusCode::SERVICE_UNAVAILABLE, message);
+    match error {
+        NamingError::Refused(error) => ApiError::bad_request(error.to_string()),
+        NamingError::Unconfirmed(error) => {
+            let error = ChangeError::Unconfirmed(mesh.describe_missing_quorum(&error));
+            create_error(error.to_string()).with_code(UNCONFIRMED_CODE)
+        }
+        NamingError::Outdated(_) | NamingError::Unsaved(_) => create_error(error.to_string()),
+    }
+}
+
+/// Runs `command` in a task of its own, so that a disconnect cannot separate its steps.
+async fn run_to_completion(
+    command: impl Future<Output = Result<String, ApiError>> + Send + 'static,
+) -> Result<Json<TemplateName>, ApiError> {
+    let result = tokio::spawn(command).await;
+    let name = result
+        .map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))??;
+    Ok(Json(TemplateName { name }))
 }
 
 async fn name_template(
@@ -86,34 +130,49 @@ async fn name_template(
         .and_then(|text| check_shareable_text(&server.node, &text).map(|()| text))
         .and_then(|text| check_named_text_size(&server, mesh, &text).map(|()| text))
         .map_err(|error| ApiError::bad_request(error.to_string()))?;
-    let template = (mesh.name_template(&request.title, &text).await).map_err(convert_error)?;
-    Ok(Json(TemplateName {
-        name: template.name().to_owned(),
-    }))
+    let mesh = mesh.clone();
+    run_to_completion(async move {
+        let naming = mesh
+            .names()
+            .name_template(&request.title, &text, request.issued_unix_ms);
+        Ok(naming
+            .await
+            .map_err(|error| convert_error(&mesh, error))?
+            .name()
+            .to_owned())
+    })
+    .await
 }
 
 async fn withdraw_template(
     State(server): State<Arc<Server>>,
-    JsonBody(request): JsonBody<TemplateName>,
+    JsonBody(request): JsonBody<WithdrawalRequest>,
 ) -> Result<Json<TemplateName>, ApiError> {
-    // A task of its own, so that a disconnect cannot separate the record from the node's state.
-    let task = tokio::spawn(async move {
+    run_to_completion(async move {
         let mesh = get_mesh(&server)?;
-        let template =
-            (mesh.withdraw_named_template(&request.name).await).map_err(convert_error)?;
-        let text = template.text();
-        let is_still_shared = (server.shared_texts.get_texts().await.values())
-            .any(|shared| shared == text)
-            || (mesh.list_named_templates().iter())
-                .any(|entry| entry.author.id == mesh.local_id() && entry.template.text() == text);
-        if !is_still_shared {
-            server.node.withdraw_text(text);
-            save_withdrawals(&server.node).await.map_err(|error| {
-                ApiError::new(StatusCode::SERVICE_UNAVAILABLE, error.to_string())
-            })?;
+        let names = mesh.names();
+        let withdrawal = names.save_withdrawal(&request.name, request.issued_unix_ms);
+        let command = withdrawal
+            .await
+            .map_err(|error| convert_error(mesh, error))?;
+        if let Some(text) = command.template.as_ref().map(|template| &**template.text()) {
+            let is_own_offer =
+                |listed: &ListedName| listed.author == mesh.local_id() && listed.has_text(text);
+            let shared_texts = server.shared_texts.get_texts().await;
+            if !shared_texts.values().any(|shared| shared == text)
+                && !names.list_names().iter().any(is_own_offer)
+            {
+                server.node.withdraw_text(text);
+            }
         }
-        Ok(Json(request))
-    });
-    (task.await)
-        .map_err(|error| ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, error.to_string()))?
+        let save_result = save_withdrawals(&server.node).await;
+        names
+            .confirm_command(command)
+            .await
+            .map_err(|error| convert_error(mesh, error))?;
+        save_result
+            .map_err(|error| ApiError::new(StatusCode::SERVICE_UNAVAILABLE, error.to_string()))?;
+        Ok(request.name)
+    })
+    .await
 }

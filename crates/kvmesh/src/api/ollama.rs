@@ -11,6 +11,7 @@ use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use kvmesh_core::digest::Digest;
 use kvmesh_engine::{ModelMetadata, OutputFormat, Prompt};
+use kvmesh_net::log::names::NAME_SEPARATOR;
 use kvmesh_node::{FinishReason, SelectedModel};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
@@ -90,7 +91,10 @@ pub fn create_router() -> Router<Arc<Server>> {
 async fn list_models(State(server): State<Arc<Server>>) -> Json<Value> {
     let info = server.node.model_info();
     let describe_model = |model: SelectedModel| {
-        let text = model.template_text.unwrap_or_default();
+        // The name of a named template has the digest of its text.
+        let is_named = model.name.contains(NAME_SEPARATOR) && model.name != info.name;
+        let text = model.template_text.as_deref();
+        let text = text.unwrap_or(if is_named { &model.name } else { "" });
         json!({
             "name": model.name,
             "model": model.name,

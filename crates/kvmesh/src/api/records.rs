@@ -8,7 +8,7 @@ use axum::routing::post;
 use axum::{Json, Router};
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::key::BLOCK_TOKENS;
-use kvmesh_net::mesh::{MAX_TEMPLATE_BYTES, Mesh, MeshError};
+use kvmesh_net::mesh::{MAX_TEMPLATE_BYTES, Mesh};
 use kvmesh_net::operator::ChangeTarget;
 
 use super::body::JsonBody;
@@ -34,22 +34,6 @@ pub(super) fn get_mesh(server: &Server) -> Result<&Mesh, ApiError> {
     let message = "this box is not enrolled; stop it, run `kvmesh join`, and start it again";
     server.node.check_mesh_files()?;
     (server.node.mesh()).ok_or_else(|| ApiError::new(StatusCode::CONFLICT, message))
-}
-
-pub(super) fn convert_error(error: MeshError) -> ApiError {
-    let status = match error {
-        MeshError::Io(_)
-        | MeshError::Unconfirmed(_)
-        | MeshError::NoQuorum { .. }
-        | MeshError::NoFixedQuorum { .. } => StatusCode::SERVICE_UNAVAILABLE,
-        MeshError::Superseded => StatusCode::CONFLICT,
-        _ => StatusCode::BAD_REQUEST,
-    };
-    let advice = match error {
-        MeshError::NoQuorum { .. } => "; `kvmesh status --building` lists the boxes that are down",
-        _ => "",
-    };
-    ApiError::new(status, format!("{error}{advice}"))
 }
 
 async fn answer_command(
@@ -162,23 +146,4 @@ pub(super) fn check_named_text_size(
         small.len()
     );
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_quorum_error_names_the_status_command() {
-        let format_error = |error| convert_error(error).to_ollama_json().to_string();
-        let message = format_error(MeshError::NoQuorum {
-            reached_count: 2,
-            required_count: 3,
-        });
-        assert!(
-            message.contains("only 2 of the 3") && message.contains("`kvmesh status --building`"),
-            "{message}"
-        );
-        assert!(!format_error(MeshError::Superseded).contains("--building"));
-    }
 }

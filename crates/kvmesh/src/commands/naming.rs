@@ -1,21 +1,23 @@
 //! `kvmesh template name` and `kvmesh template withdraw`.
 
 use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
 
 use clap::Args;
-use kvmesh_net::mesh::NAME_SEPARATOR;
+use kvmesh_net::log::names::NAME_SEPARATOR;
 use serde::Deserialize;
 use serde_json::json;
 
 use super::share::confirm_sharing;
 use crate::api::named_templates::{
     NAMED_TEMPLATES_PATH, NamedTemplateSummary, NamingRequest, TemplateName, WITHDRAWAL_PATH,
+    WithdrawalRequest,
 };
 use crate::client::{Client, ClientOptions};
 use crate::template_file::{choose_template_name, read_template_file};
 use crate::terminal::{Confirmation, Output, run_with_progress, sanitize_line};
 
-const SAVE_MESSAGE: &str = "Waiting up to 120 s until three boxes have saved the change";
+const SAVE_MESSAGE: &str = "Waiting up to 70 s until the quorum has saved the change";
 
 #[derive(Args)]
 pub struct NameOptions {
@@ -43,6 +45,7 @@ pub fn name_template(options: NameOptions, output: Output) -> anyhow::Result<()>
     let mut request = NamingRequest {
         text: read_template_file(&options.file)?,
         title: choose_template_name(options.name, &options.file),
+        issued_unix_ms: 0,
     };
     // The files in `former-names/` have whole names.
     if !has_title && let Some(index) = request.title.find(NAME_SEPARATOR) {
@@ -50,6 +53,7 @@ pub fn name_template(options: NameOptions, output: Output) -> anyhow::Result<()>
     }
     let client = options.client_options.connect()?;
     confirm_sharing(&request.text, options.confirmation)?;
+    request.issued_unix_ms = get_unix_time_ms();
     let response: TemplateName = run_with_progress(SAVE_MESSAGE, || {
         client.exchange_json(NAMED_TEMPLATES_PATH, &request)
     })?;
@@ -61,14 +65,17 @@ pub fn name_template(options: NameOptions, output: Output) -> anyhow::Result<()>
 }
 
 pub fn withdraw_template(options: WithdrawOptions, output: Output) -> anyhow::Result<()> {
-    let request = TemplateName { name: options.name };
+    let request = WithdrawalRequest {
+        name: options.name,
+        issued_unix_ms: get_unix_time_ms(),
+    };
     let client = options.client_options.connect()?;
     run_with_progress(SAVE_MESSAGE, || client.post_json(WITHDRAWAL_PATH, &request))?;
     let message = format!(
         "Withdrew {}. What was already shared cannot be recalled.",
         request.name
     );
-    output.print_result(request, &message)
+    output.print_result(TemplateName { name: request.name }, &message)
 }
 
 pub fn show_template(name: &str, options: &ClientOptions, output: Output) -> anyhow::Result<()> {
@@ -85,9 +92,10 @@ pub fn show_template(name: &str, options: &ClientOptions, output: Output) -> any
     )
 }
 
-/// A box before 0.5.0 has none.
 pub fn fetch_templates(client: &Client) -> anyhow::Result<Vec<NamedTemplateSummary>> {
-    Ok(client
-        .get_optional_json(NAMED_TEMPLATES_PATH)?
-        .unwrap_or_default())
+    client.get_json(NAMED_TEMPLATES_PATH)
+}
+
+fn get_unix_time_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

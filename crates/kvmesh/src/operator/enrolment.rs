@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use kvmesh_core::identity::{KeyPair, PublicKey};
-use kvmesh_net::mesh::{Credentials, FormerKeys, MeshView, PendingName};
+use kvmesh_net::log::names::{FormerName, StoredNames};
+use kvmesh_net::mesh::{Credentials, MeshView};
 use kvmesh_platform::os::{OsDisk, open_disk};
 use kvmesh_platform::{Disk, commit_file, read_optional_file};
 use serde_json::json;
@@ -226,8 +227,9 @@ async fn enrol_box(
     Ok(credentials)
 }
 
-/// Keeps the texts that the box has named, whose records belong to its old key. Under a new operator,
-/// it names them again once it recognizes its building. Otherwise a revocation ends them.
+/// Keeps the texts that the box has named, whose entries belong to its old key. Under a new operator,
+/// it names them again once it recognizes its building. Otherwise they stay under the old key, and only
+/// the operator can remove them.
 async fn export_named_templates(
     disk: &dyn Disk,
     data_directory: &Path,
@@ -240,17 +242,18 @@ async fn export_named_templates(
     };
     let new_id = new_credentials.key_pair.public_key();
     let has_new_operator = credentials.operator() != new_credentials.operator();
-    let view = MeshView::load(disk, &credentials).await?;
-    FormerKeys::save_replacement(disk, &credentials.key_pair, new_id, &view).await?;
-    for pending in PendingName::collect_own_names(disk, &view, rand::random).await? {
-        if has_new_operator {
-            pending.save(disk).await?;
-        }
-        let Some(template) = pending.decode_template() else {
-            continue;
-        };
+    let names = StoredNames::load(disk, &credentials).await?;
+    names.save_former_key(disk, &credentials, new_id).await?;
+    if has_new_operator {
+        names.save_former_names(disk).await?;
+    }
+    for template in names
+        .own_names
+        .iter()
+        .filter_map(FormerName::decode_template)
+    {
         let path = format!("{FORMER_NAMES_DIRECTORY}/{}.txt", template.name());
-        commit_file(disk, &path, vec![template.text().to_owned().into()]).await?;
+        commit_file(disk, &path, vec![template.text().to_string().into()]).await?;
         let title = template.name().split(':').next().unwrap_or_default();
         let condition = match has_new_operator {
             true => "if the box has moved to another building",

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::Subcommand;
 use kvmesh_log::templates::RevisionId;
-use kvmesh_net::mesh::NAME_SEPARATOR;
+use kvmesh_net::log::names::NAME_SEPARATOR;
 use serde_json::json;
 
 use super::requests::{fetch_blob, fetch_snapshot};

@@ -9,9 +9,10 @@ use bytes::Bytes;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_platform::retry_until_success;
-use kvmesh_records::{CONTEXT_SIZE_SLOT, FormerKeys, Member, MemberTopic, Urgency};
+use kvmesh_records::{CONTEXT_SIZE_SLOT, Member, MemberTopic, Urgency};
 use tokio::time::sleep;
 
+use crate::log::names::FormerKeys;
 use crate::mesh::handle::Mesh;
 use crate::mesh::state::MeshChange;
 

@@ -37,15 +37,15 @@ function createWithdrawButton(name) {
   button.addEventListener("click", () => {
     if (!confirm(`Withdraw ${name}? Applications that use it, in any flat, will get an error.`)) return;
     submitChange(button, async () => {
-      await postJson(`${ROUTE}/withdrawal`, { name });
+      await postJson(`${ROUTE}/withdrawal`, { name, issued_unix_ms: Date.now() });
       return `Withdrew ${name}. What was already shared cannot be recalled.`;
     });
   });
   return button;
 }
 
-function createEntryElement({ name, author_label, is_own, is_removed }) {
-  const note = is_removed ? "removed by the operator" : is_own ? "shared by you" : `from the box ${author_label}`;
+function createEntryElement({ name, author_label, is_author_revoked, is_own, is_removed }) {
+  const note = is_removed ? "removed by the operator" : is_own ? "shared by you" : `from the ${is_author_revoked ? "revoked " : ""}box ${author_label}`;
   const text = createElement("p", "answer-text marked-text");
   const details = createElement("details", "", createElement("summary", "", name, createElement("span", "muted", ` · ${note}`)), text);
   details.addEventListener("toggle", async () => {
@@ -69,7 +69,8 @@ export async function refreshNamedTemplates(status) {
 getElement("naming-form").addEventListener("submit", (event) => {
   event.preventDefault();
   submitChange(getElement("naming-button"), async () => {
-    const { name } = await postJson(ROUTE, { title: getElement("naming-title").value.trim(), text: getElement("naming-text").value });
+    const [title, text] = [getElement("naming-title").value.trim(), getElement("naming-text").value];
+    const { name } = await postJson(ROUTE, { title, text, issued_unix_ms: Date.now() });
     getElement("naming-form").reset();
     return `Every box will list the text as the model ${name}`;
   });

@@ -5,15 +5,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use kvmesh_core::identity::{KeyPair, NodeId, Signature};
+use kvmesh_log::legacy::names::hash_ended_namings;
+use kvmesh_log::{Key, NameHash, Register, Value};
 use kvmesh_platform::{Disk, HeaderOrder, StateFile};
+use kvmesh_records::derive_slot;
 use serde::{Deserialize, Serialize};
 
-use crate::content::Content;
-use crate::name_version::hash_ended_namings;
-use crate::named_template::NAME_SEPARATOR;
-use crate::pending_name::PendingName;
-use crate::record::derive_slot;
-use crate::view::MeshView;
+use super::FormerName;
 
 const FILE: StateFile = StateFile {
     path: "identity/former-keys",
@@ -36,28 +34,49 @@ pub struct FormerKeys {
     removed_name_hashes: Vec<u32>,
 }
 
-/// `box_id` identifies the mesh of the removal, because a later operator may accept `name`.
-fn hash_removal(name: &str, box_id: NodeId) -> u32 {
+/// `box_id` identifies the mesh of the removal, because a later operator may accept `name`. That is
+/// a [`NameHash`], or a string in the files of 0.7.0.
+fn hash_removal(name: impl Serialize, box_id: NodeId) -> u32 {
     derive_slot(&(name, box_id)) as u32
 }
 
-fn hash_name_in_effect(name: &str, author: NodeId) -> u32 {
+fn hash_name_in_effect(name: impl Serialize, author: NodeId) -> u32 {
     derive_slot(&("in effect", name, author)) as u32
 }
 
-/// Returns the hashes of the ended namings of `author`. Those of its names in effect precede them,
-/// even in a truncated list, because it may have named a withdrawn text again.
-fn hash_namings(view: &MeshView, author: NodeId) -> Vec<u32> {
-    let records = || view.records.iter_named_records(author);
-    let ended_hashes = Vec::from_iter(records().flat_map(|record| hash_ended_namings(record)));
-    if ended_hashes.is_empty() {
-        return Vec::new();
-    }
-    let name_hashes = records().filter_map(|record| match &record.content {
-        Content::NamedTemplate(template) => Some(hash_name_in_effect(template.name(), author)),
-        _ => None,
-    });
-    name_hashes.chain(ended_hashes).collect()
+fn hash_withdrawal(name: NameHash, author: NodeId) -> u32 {
+    derive_slot(&("withdrawn", name, author)) as u32
+}
+
+/// Returns the hashes of the withdrawn names of `author`, and of its ended namings whose names are
+/// unknown. Those of its names in effect precede the latter, even in a truncated list, because it may
+/// have named such a text again.
+fn hash_namings(register: &Register, author: NodeId) -> Vec<u32> {
+    let entries = register.list_author_entries(author).into_iter();
+    let ended_hashes: Vec<_> = entries
+        .flat_map(|entry| hash_ended_namings(entry))
+        .collect();
+    let hash_name = |key: &Key| {
+        let (name, entry) = (key.get_name_hash()?, register.get_effective(key)?);
+        match entry.body().value {
+            Value::Removed => (!entry.is_imported()).then(|| hash_withdrawal(name, author)),
+            _ => (!ended_hashes.is_empty()).then(|| hash_name_in_effect(name, author)),
+        }
+    };
+    let keys = register.iter_keys(Key::get_name_range(author));
+    keys.filter_map(hash_name)
+        .chain(ended_hashes.clone())
+        .collect()
+}
+
+/// Returns the names that the operator has removed without ever publishing a text under them.
+fn list_removed_names(register: &Register) -> Vec<NameHash> {
+    let has_no_text = |key: &&Key| {
+        let mut entries = register.list_entries(key).iter();
+        matches!(key, Key::Template(_)) && entries.all(|entry| entry.body().value == Value::Removed)
+    };
+    let keys = register.iter_keys(..).filter(has_no_text);
+    keys.filter_map(Key::get_name_hash).collect()
 }
 
 impl FormerKeys {
@@ -66,27 +85,28 @@ impl FormerKeys {
     }
 
     /// Adds `former_key`, which the key with `new_id` is about to replace, to the file on `disk`.
-    pub async fn save_replacement(
+    pub(super) async fn save_replacement(
         disk: &dyn Disk,
         former_key: &KeyPair,
         new_id: NodeId,
-        former_view: &MeshView,
+        register: &Register,
+        member_ids: &BTreeSet<NodeId>,
     ) -> io::Result<()> {
         let (mut keys, former_id) = (Self::load(disk).await?, former_key.public_key());
         // An interrupted enrolment has signed another ID.
         keys.signatures.retain(|(id, _)| *id != former_id);
         (keys.signatures).insert(0, (former_id, former_key.sign(SIGNATURE_CONTEXT, &new_id)));
         keys.signatures.truncate(MAX_KEY_COUNT);
-        for name in former_view.get_template_names() {
-            let hash = hash_removal(&name, former_id);
-            if name.contains(NAME_SEPARATOR) && !keys.removed_name_hashes.contains(&hash) {
+        for name in list_removed_names(register) {
+            let hash = hash_removal(name, former_id);
+            if !keys.removed_name_hashes.contains(&hash) {
                 keys.removed_name_hashes.insert(0, hash);
             }
         }
-        let mut authors = Vec::from_iter(former_view.records.members().keys().copied());
+        let mut authors = Vec::from_iter(member_ids.iter().copied());
         authors.sort_by_cached_key(|id| derive_slot(&(id, former_id)));
         let hashes: Vec<_> = (authors.into_iter())
-            .flat_map(|author| hash_namings(former_view, author))
+            .flat_map(|author| hash_namings(register, author))
             .filter(|hash| !keys.removed_name_hashes.contains(hash))
             .take(MAX_WITHDRAWN_NAME_COUNT)
             .collect();
@@ -104,23 +124,27 @@ impl FormerKeys {
         self.signatures.iter().any(|(former_id, _)| former_id == id)
     }
 
-    /// Whether these keys of the box `member_id` show a removal or withdrawal of `pending` in its mesh
+    /// Whether these keys of the box `member_id` show a removal or withdrawal of `former` in its mesh
     /// or a later one.
-    pub fn shows_removal(&self, member_id: NodeId, pending: &PendingName) -> bool {
+    pub fn shows_removal(&self, member_id: NodeId, former: &FormerName) -> bool {
         let ids = Vec::from_iter(self.iter_former_ids(member_id, false));
-        let Some(index) = (ids.iter()).rposition(|id| pending.former_member_ids.contains(id))
-        else {
+        let is_former_member = |id: &NodeId| former.former_member_ids.contains(id);
+        let Some(index) = ids.iter().rposition(is_former_member) else {
             return false;
         };
-        let is_in_effect = (self.removed_name_hashes)
-            .contains(&hash_name_in_effect(&pending.name, pending.author));
-        // The first builds of 0.7.0 hashed the name alone.
-        (ids[..=index]
-            .iter()
-            .map(|id| hash_removal(&pending.name, *id)))
-        .chain([derive_slot(&pending.name) as u32])
-        .chain((!is_in_effect).then_some(pending.version_tag))
-        .any(|hash| self.removed_name_hashes.contains(&hash))
+        let (name, author) = (&former.name, former.author);
+        let name_hash = NameHash::compute(name);
+        let is_listed = |hash: u32| self.removed_name_hashes.contains(&hash);
+        let is_in_effect = is_listed(hash_name_in_effect(name_hash, author))
+            || is_listed(hash_name_in_effect(name, author));
+        let is_removed_in = |id: &NodeId| {
+            is_listed(hash_removal(name_hash, *id)) || is_listed(hash_removal(name, *id))
+        };
+        ids[..=index].iter().any(is_removed_in)
+            // The first builds of 0.7.0 hashed the name alone.
+            || is_listed(derive_slot(name) as u32)
+            || is_listed(hash_withdrawal(name_hash, author))
+            || (!is_in_effect && is_listed(former.tag))
     }
 
     /// Whether these keys prove that the box `member_id` had the ID `former_id`.

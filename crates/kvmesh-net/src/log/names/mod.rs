@@ -1,0 +1,68 @@
+//! Residents' named templates on this box. [`kvmesh_log::names`] has the rules.
+
+mod budget;
+mod commands;
+mod enrolment;
+mod former_keys;
+mod former_name;
+mod listing;
+mod republication;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use kvmesh_core::identity::{KeyPair, NodeId};
+use kvmesh_log::BlobRef;
+use parking_lot::Mutex;
+
+pub(super) use self::budget::ReceiverBudget;
+pub use self::commands::{NamingError, SavedCommand};
+pub use self::enrolment::StoredNames;
+pub use self::former_keys::FormerKeys;
+pub use self::former_name::FormerName;
+pub use self::listing::{ListedName, SelectedName, TextUnavailable};
+use super::Log;
+pub use kvmesh_log::names::{NAME_SEPARATOR, NameError, NamedTemplate};
+
+/// Returns the keys that each member has published.
+pub(crate) type FormerKeySource = Arc<dyn Fn() -> BTreeMap<NodeId, FormerKeys> + Send + Sync>;
+
+#[derive(Clone)]
+pub struct Names(Arc<Inner>);
+
+struct Inner {
+    log: Log,
+    key_pair: KeyPair,
+    /// The name and the text size in each blob that has been read, or `None` for an invalid blob.
+    /// The texts stay on flash.
+    headers: Mutex<BTreeMap<BlobRef, Option<(Arc<str>, usize)>>>,
+    former_names: Mutex<BTreeMap<String, FormerName>>,
+    /// Held from the signing of an entry until it is on flash. `None` until the first command.
+    budget: tokio::sync::Mutex<Option<budget::AuthorBudget>>,
+}
+
+impl Names {
+    pub(crate) fn new(log: Log, key_pair: KeyPair) -> Self {
+        Self(Arc::new(Inner {
+            log,
+            key_pair,
+            headers: Mutex::default(),
+            former_names: Mutex::default(),
+            budget: Default::default(),
+        }))
+    }
+
+    /// Reads the stored names, and starts the tasks that follow their changes.
+    pub(crate) async fn start(&self, former_key_source: FormerKeySource) {
+        self.load_former_names(former_key_source).await;
+        self.start_listing().await;
+    }
+
+    fn log(&self) -> &Log {
+        &self.0.log
+    }
+
+    fn platform(&self) -> &kvmesh_platform::Platform {
+        &self.0.log.inner.platform
+    }
+}
