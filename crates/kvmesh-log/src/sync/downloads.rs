@@ -20,18 +20,22 @@ use crate::BlobRef;
 const MAX_NOTICE_COUNT: usize = 24;
 const MAX_HOLDER_COUNT: usize = 8;
 const MAX_INFORMED_PEER_COUNT: usize = 64;
-/// Each has its own blob and its own holder.
-const MAX_QUERY_COUNT: usize = 3;
+/// Each query has its own blob and its own holder. One more may go to a distant holder.
+const MAX_NEARBY_QUERY_COUNT: usize = 3;
+const MAX_EXPEDITED_QUERY_COUNT: usize = 6;
 const MAX_PARTIAL_COUNT: usize = 16;
 /// So that one holder cannot evict the chunks of the others.
 const MAX_PARTIAL_COUNT_PER_PEER: usize = 3;
 /// Distant downloads share the same few radios.
 const DISTANT_WINDOW_SIZE: usize = 2;
+/// Fewer chunks per request would add requests to the channel.
+const CONGESTED_WINDOW_SIZE: usize = 4;
 /// A window shrinks so that its chunks, each as slow as the first, take at most this long.
 const MAX_WINDOW_DURATION: Duration = Duration::from_secs(1);
 /// A download passes to its next holder this often, so that a slow or dishonest one cannot keep it.
 const HOLDER_TURN_DURATION: Duration = Duration::from_secs(8);
-/// Until then, only nearby holders are asked if there is one, and no peer that may lack the blob.
+/// A blob usually reaches a neighbor within this time of its entry. Until then, a box asks no peer
+/// that may lack it, and under load no distant one.
 const NEARBY_ONLY_DURATION: Duration = Duration::from_secs(4);
 /// Per summary that does not show whether its sender is a holder.
 const MAX_GUESS_COUNT: usize = 4;
@@ -78,6 +82,20 @@ struct Download {
     is_exclusive: bool,
     /// Whether all chunks have arrived, and are being decoded.
     is_complete: bool,
+}
+
+impl Download {
+    /// Those whose turn it is. A nearby holder gets two turns before a distant one gets its first.
+    fn iter_best_holders(
+        &self,
+        is_nearby: impl Fn(&NodeId) -> bool,
+    ) -> impl Iterator<Item = &Holder> {
+        let compute_cost =
+            move |holder: &Holder| 2 * holder.turn_count + 3 * u32::from(!is_nearby(&holder.peer));
+        let min_cost = self.holders.iter().map(&compute_cost).min();
+        let holders = self.holders.iter();
+        holders.filter(move |holder| Some(compute_cost(holder)) == min_cost)
+    }
 }
 
 struct Holder {
@@ -134,6 +152,15 @@ impl BlobDownloads {
 
     pub fn is_downloading_from(&self, peer: &NodeId) -> bool {
         self.downloads.keys().any(|blob| self.is_holder(peer, blob))
+    }
+
+    /// Whether the next request is for `blob`, and goes to `peer`.
+    pub fn is_only_download(&self, peer: &NodeId, blob: &BlobRef) -> bool {
+        let holders = self
+            .downloads
+            .values()
+            .flat_map(|download| &download.holders);
+        self.is_holder(peer, blob) && holders.count() == 1
     }
 
     pub fn is_holder(&self, peer: &NodeId, blob: &BlobRef) -> bool {
@@ -266,7 +293,7 @@ impl BlobDownloads {
         }
     }
 
-    /// Returns the next request. Congestion limits its window to one chunk.
+    /// Returns the next request.
     pub fn poll_query(
         &mut self,
         is_nearby: impl Fn(&NodeId) -> bool,
@@ -274,31 +301,39 @@ impl BlobDownloads {
         now: Instant,
     ) -> Option<ChunkQuery> {
         self.expire_queries(now);
-        let queries = self
-            .sources
-            .values()
-            .filter_map(|source| source.query.as_ref());
-        let busy_blobs: Vec<_> = queries.map(|query| query.blob).collect();
+        for (peer, source) in self.sources.iter_mut().filter(|(peer, _)| !is_nearby(peer)) {
+            // The permit for a distant request can take long, and a nearby holder may have appeared.
+            source.query.take_if(|query| {
+                let mut holders = self.downloads[&query.blob].iter_best_holders(&is_nearby);
+                query.deadline.is_none() && !holders.any(|holder| holder.peer == *peer)
+            });
+        }
+        let queries = self.sources.iter();
+        let queries = queries.filter_map(|(peer, source)| Some((peer, source.query.as_ref()?)));
+        let busy_blobs: Vec<_> = queries.clone().map(|(_, query)| query.blob).collect();
+        let nearby_query_count = queries.filter(|(peer, _)| is_nearby(peer)).count();
+        let has_distant_query = busy_blobs.len() > nearby_query_count;
+        let is_under_load = is_congested || self.downloads.len() > 1;
         let is_available = |peer: &NodeId| {
             self.sources
                 .get(peer)
                 .is_none_or(|source| source.query.is_none() && source.retry_time.is_none())
         };
         let candidates = self.downloads.iter().filter_map(|(blob, download)| {
-            let max_query_count = MAX_QUERY_COUNT + usize::from(download.is_expedited);
-            if download.is_complete
-                || busy_blobs.contains(blob)
-                || busy_blobs.len() >= max_query_count
-            {
+            if download.is_complete || busy_blobs.contains(blob) {
                 return None;
             }
-            let holders = download.holders.iter();
-            let needs_nearby_holder = now - download.start_time < NEARBY_ONLY_DURATION
-                && holders.clone().any(|holder| is_nearby(&holder.peer));
-            let holder = holders
-                .filter(|holder| is_available(&holder.peer))
-                .filter(|holder| !needs_nearby_holder || is_nearby(&holder.peer))
-                .min_by_key(|holder| (holder.turn_count, !is_nearby(&holder.peer)))?;
+            let has_capacity = |peer: &NodeId| match (is_nearby(peer), download.is_expedited) {
+                (_, true) => busy_blobs.len() < MAX_EXPEDITED_QUERY_COUNT,
+                (true, false) => nearby_query_count < MAX_NEARBY_QUERY_COUNT,
+                (false, false) => {
+                    let is_new = now - download.start_time < NEARBY_ONLY_DURATION;
+                    !has_distant_query && !(is_under_load && is_new)
+                }
+            };
+            let holder = download
+                .iter_best_holders(&is_nearby)
+                .find(|holder| is_available(&holder.peer) && has_capacity(&holder.peer))?;
             let order = (!download.is_expedited, download.rank, download.start_time);
             Some((order, *blob, holder.peer))
         });
@@ -306,7 +341,8 @@ impl BlobDownloads {
 
         let source = self.sources.entry(peer).or_default();
         let max_window_size = match (is_congested, is_nearby(&peer)) {
-            (true, _) => 1,
+            (true, true) => CONGESTED_WINDOW_SIZE,
+            (true, false) => 1,
             (false, true) => MAX_WINDOW_SIZE,
             (false, false) => DISTANT_WINDOW_SIZE,
         };
@@ -347,6 +383,13 @@ impl BlobDownloads {
         })
     }
 
+    /// Returns false if `query` has become obsolete while it waited for its permit.
+    pub fn is_unsent(&self, query: &ChunkQuery) -> bool {
+        let source = self.sources.get(&query.peer);
+        let other = source.and_then(|source| source.query.as_ref());
+        other.is_some_and(|other| other.blob == query.blob && other.deadline.is_none())
+    }
+
     /// Starts the timeout of `query`, of at least `loss_timeout`. Returns false if it is obsolete.
     pub fn record_transmission(
         &mut self,
@@ -354,16 +397,15 @@ impl BlobDownloads {
         loss_timeout: Duration,
         now: Instant,
     ) -> bool {
-        let Some(source) = self.sources.get_mut(&query.peer) else {
+        if !self.is_unsent(query) {
             return false;
-        };
-        let is_unsent = |other: &&mut Query| other.blob == query.blob && other.deadline.is_none();
-        let Some(query) = source.query.as_mut().filter(is_unsent) else {
-            return false;
-        };
+        }
+        let source = self.sources.entry(query.peer).or_default();
         let timeout = 3 * source.round_trip_time.unwrap_or(INITIAL_ROUND_TRIP_TIME);
         let timeout = timeout.clamp(MIN_RESPONSE_TIMEOUT, MAX_RESPONSE_TIMEOUT);
-        query.deadline = Some(now + timeout.max(loss_timeout));
+        if let Some(query) = &mut source.query {
+            query.deadline = Some(now + timeout.max(loss_timeout));
+        }
         source.silence_start_time.get_or_insert(now);
         true
     }

@@ -53,8 +53,13 @@ pub enum Offer {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// The response is a [`Summary`].
-    Push { summary: Summary, offer: Offer },
+    /// `is_selected` tells whether the sender has selected the receiver as a link. The response is a
+    /// [`Summary`], unless a request of the receiver acknowledges the push.
+    Push {
+        is_selected: bool,
+        summary: Summary,
+        offer: Offer,
+    },
     /// The response is a [`ListResponse`].
     List { summary: Summary, range: IdRange },
     /// The response is `Bytes`: one page, from `offset`, of the concatenated `Option<Bytes>` of

@@ -51,6 +51,9 @@ impl Log {
             (false, false) => Priority::DistantExpedited,
         };
         let permit = transport.acquire_permit(Some(&peer), priority).await;
+        if !self.lock_replica().downloads.is_unsent(&query) {
+            return;
+        }
         transport.charge_permit(permit, query.indices.len() * MAX_CHUNK_BYTES);
         let may_send = query.is_expedited || transport.pace_first_contact(peer).await;
         let loss_timeout = transport.get_loss_timeout(&peer);

@@ -22,6 +22,11 @@ pub(crate) trait MemberDirectory: Send + Sync {
 
     fn list_working_links(&self) -> Vec<Link>;
 
+    fn is_link_selected(&self, peer: &NodeId) -> bool;
+
+    /// Notes a push of `peer`, which tells whether it has selected this box as a link.
+    fn record_link_use(&self, peer: NodeId, is_selected: bool);
+
     /// The mesh replaces a failed link, and retries it with the log's summary until `peer` responds.
     fn record_link_failure(&self, peer: &NodeId);
 

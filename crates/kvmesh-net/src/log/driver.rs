@@ -2,7 +2,7 @@
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::EntryId;
-use kvmesh_log::sync::{MAX_OFFERED_ID_COUNT, Request, Summary, Transmit};
+use kvmesh_log::sync::{MAX_OFFERED_ID_COUNT, Transmit};
 use tokio::time::{Instant, timeout_at};
 
 use super::calls::is_nearby;
@@ -46,7 +46,12 @@ impl Log {
 
     async fn run_exchange(self, transmit: Transmit<EntryId>) {
         match transmit {
-            Transmit::Push { peer, ids } => self.push_entries(peer, &ids).await,
+            Transmit::Push { peer, ids } => {
+                let is_acknowledged = self.push_entries(peer, &ids).await;
+                self.lock_replica()
+                    .machine
+                    .finish_push(peer, is_acknowledged);
+            }
             Transmit::Fetch { peer, ids } => {
                 let result = self.fetch_offered_entries(peer, &ids).await;
                 let machine = &mut self.lock_replica().machine;
@@ -61,23 +66,5 @@ impl Log {
             }
         }
         self.inner.driver_wakeup.notify_one();
-    }
-
-    async fn push_entries(&self, peer: NodeId, ids: &[EntryId]) {
-        let request = {
-            let mut replica = self.lock_replica();
-            Request::Push {
-                summary: replica.create_summary(peer),
-                offer: replica.create_offer(ids),
-            }
-        };
-        let policy = self.select_policy(&peer);
-        let response: Option<Summary> = self.call_peer(peer, &request, policy).await;
-        match &response {
-            Some(summary) => self.handle_summary(peer, summary),
-            None => self.directory().record_link_failure(&peer),
-        }
-        let machine = &mut self.lock_replica().machine;
-        machine.finish_push(peer, response.is_some());
     }
 }

@@ -16,6 +16,7 @@ use super::blobs::EncodingCache;
 use super::currency::CurrencyMonitor;
 use super::directory::MemberDirectory;
 use super::persistence::StoredLog;
+use super::push::PendingPushes;
 use super::replica::{Replica, Topology};
 use super::segments::Segments;
 use super::store::StoreTasks;
@@ -47,6 +48,7 @@ pub(super) struct Inner {
     pub replica: Mutex<Replica>,
     pub segments: tokio::sync::Mutex<Segments>,
     pub encodings: tokio::sync::Mutex<EncodingCache>,
+    pub pending_pushes: Mutex<PendingPushes>,
     pub store_tasks: Mutex<StoreTasks>,
     pub template_texts: TemplateTexts,
     /// One channel per subscriber, because a channel wakes its receivers in random order.
@@ -79,6 +81,7 @@ impl Log {
             replica: Mutex::new(replica),
             segments: stored.segments.into(),
             encodings: Default::default(),
+            pending_pushes: Mutex::default(),
             store_tasks: Mutex::default(),
             template_texts: TemplateTexts::default(),
             subscribers: Mutex::default(),

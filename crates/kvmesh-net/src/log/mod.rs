@@ -11,6 +11,7 @@ mod handle;
 pub mod names;
 mod persistence;
 mod pull;
+mod push;
 mod quorum;
 mod replica;
 mod segments;

@@ -183,7 +183,9 @@ impl Log {
             replica.damaged_blobs.remove(&blob);
         }
         if let Some(entries) = entries {
-            let saved_ids = segments.save(disk, &ids, &entries, marks_voter).await?;
+            let saved_ids = segments
+                .save(disk, &self.operator_key(), &ids, &entries, marks_voter)
+                .await?;
             let mut replica = self.lock_replica();
             replica
                 .unsaved_ids

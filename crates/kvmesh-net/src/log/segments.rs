@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kvmesh_core::codec::{decode, encode};
-use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::PublicKey;
 use kvmesh_log::{Entry, EntryId};
 use kvmesh_platform::{Disk, commit_file};
@@ -51,26 +50,30 @@ pub(super) fn parse_segment_name(name: &str) -> Option<u64> {
     name.strip_prefix(NAME_PREFIX)?.parse().ok()
 }
 
-fn encode_frame(data: &[u8]) -> Bytes {
-    let checksum = &Digest::compute(data).0[..CHECKSUM_BYTES];
+/// An imported entry has no signature, so only this key keeps it out of another operator's mesh.
+fn compute_checksum(operator: &PublicKey, data: &[u8]) -> [u8; CHECKSUM_BYTES] {
+    let hash = blake3::keyed_hash(&operator.0, data);
+    *hash.as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+fn encode_frame(operator: &PublicKey, data: &[u8]) -> Bytes {
+    let checksum = &compute_checksum(operator, data)[..];
     [&(data.len() as u32).to_le_bytes(), checksum, data]
         .concat()
         .into()
 }
 
 /// Yields `None` for a damaged frame.
-fn decode_frames(mut bytes: &[u8]) -> impl Iterator<Item = Option<&[u8]>> {
+fn decode_frames<'a>(
+    operator: &PublicKey,
+    mut bytes: &'a [u8],
+) -> impl Iterator<Item = Option<&'a [u8]>> {
     std::iter::from_fn(move || {
         let (length, rest) = bytes.split_first_chunk()?;
         let (checksum, rest) = rest.split_at_checked(CHECKSUM_BYTES)?;
         let (data, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
         bytes = rest;
-        Some(
-            Digest::compute(data)
-                .0
-                .starts_with(checksum)
-                .then_some(data),
-        )
+        Some((checksum == compute_checksum(operator, data)).then_some(data))
     })
 }
 
@@ -95,7 +98,10 @@ impl Segments {
             }
         };
         self.unread_indices.remove(&index);
-        let mut frames = decode_frames(content.get(FORMAT_HEADER.len()..).unwrap_or_default());
+        let mut frames = decode_frames(
+            operator,
+            content.get(FORMAT_HEADER.len()..).unwrap_or_default(),
+        );
         let manifest = frames.next().flatten();
         let manifest = manifest.and_then(|frame| decode::<Manifest>(frame).ok());
         let entries: Vec<_> = frames
@@ -109,7 +115,10 @@ impl Segments {
                     .is_some_and(|(other, _)| *other > index) => {}
             Some(manifest) => self.latest = Some((index, manifest)),
             None => {
-                tracing::warn!(path, "skipping damaged log entries; peers replace them");
+                tracing::warn!(
+                    path,
+                    "skipping log entries that are damaged or belong to another operator"
+                );
                 self.is_damaged = true;
             }
         }
@@ -137,6 +146,7 @@ impl Segments {
     pub async fn save(
         &mut self,
         disk: &dyn Disk,
+        operator: &PublicKey,
         new_ids: &BTreeSet<EntryId>,
         stored_entries: &BTreeMap<EntryId, Arc<Entry>>,
         marks_voter: bool,
@@ -162,8 +172,11 @@ impl Segments {
         };
         let frames = ids
             .iter()
-            .map(|id| encode_frame(stored_entries[id].encoded()));
-        let parts = [FORMAT_HEADER.into(), encode_frame(&encode(&manifest))];
+            .map(|id| encode_frame(operator, stored_entries[id].encoded()));
+        let parts = [
+            FORMAT_HEADER.into(),
+            encode_frame(operator, &encode(&manifest)),
+        ];
         // A retry reuses the index, so that failed saves leave at most one temporary file.
         let index = self.next_index;
         let parts = parts.into_iter().chain(frames).collect();

@@ -2,12 +2,9 @@
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use kvmesh_core::codec::{decode, encode};
-use kvmesh_core::identity::NodeId;
-use kvmesh_log::sync::{
-    ListResponse, Listing, MAX_OFFERED_ID_COUNT, Offer, Request, Summary, encode_entry_page,
-};
-use kvmesh_log::{Entry, EntryId, Insertion};
+use kvmesh_log::sync::{ListResponse, Listing, Request, encode_entry_page};
 use tokio::sync::{Semaphore, mpsc};
 
 use super::handle::Log;
@@ -29,7 +26,7 @@ impl Log {
                 (Ok(request), Some(responder)) => (request, responder),
                 _ => continue,
             };
-            let spawn = |task: futures::future::BoxFuture<'static, ()>| {
+            let spawn = |task: BoxFuture<'static, ()>| {
                 if let Ok(permit) = semaphore.clone().try_acquire_owned() {
                     self.inner.platform.spawn(async move {
                         task.await;
@@ -38,9 +35,15 @@ impl Log {
                 }
             };
             match request {
-                Request::Push { summary, offer } => {
-                    self.receive_offer(peer, &summary, offer);
-                    responder.respond(&encode(&self.create_summary(peer)));
+                Request::Push {
+                    is_selected,
+                    summary,
+                    offer,
+                } => {
+                    self.directory().record_link_use(peer, is_selected);
+                    if let Some(summary) = self.receive_push(peer, &summary, offer) {
+                        responder.respond(&encode(&summary));
+                    }
                 }
                 Request::List { summary, range } => {
                     self.handle_summary(peer, &summary);
@@ -65,6 +68,7 @@ impl Log {
                 }
                 Request::GetMember(_) | Request::Chunk(_) => {}
                 Request::GetChunks(request) => {
+                    self.acknowledge_by_blob_request(peer, request.blob);
                     spawn(Box::pin(self.clone().send_chunks(peer, request, responder)));
                 }
                 Request::Store {
@@ -85,30 +89,5 @@ impl Log {
                 }
             }
         }
-    }
-
-    /// Inserts the entries in `offer`, and schedules the download of the others. Returns their IDs.
-    fn receive_offer(&self, peer: NodeId, summary: &Summary, offer: Offer) -> Vec<EntryId> {
-        let mut obsolete_ids = Vec::new();
-        let mut ids = match offer {
-            Offer::Ids(ids) => ids,
-            Offer::Entries(encodings) => {
-                // An invalid entry ends the offer, which bounds the cost of verifying it.
-                let entries: Vec<_> = encodings
-                    .iter()
-                    .map_while(|encoded| Entry::verify(&self.operator_key(), encoded).ok())
-                    .collect();
-                let results = self.insert_entries(Some(peer), &entries, &[]);
-                for (entry, result) in std::iter::zip(&entries, results) {
-                    obsolete_ids.extend((result == Ok(Insertion::Obsolete)).then(|| entry.id()));
-                }
-                entries.iter().map(|entry| entry.id()).collect()
-            }
-        };
-        ids.retain(|id| !obsolete_ids.contains(id));
-        ids.truncate(MAX_OFFERED_ID_COUNT);
-        self.lock_replica().handle_summary(peer, summary, &ids);
-        self.inner.driver_wakeup.notify_one();
-        ids
     }
 }

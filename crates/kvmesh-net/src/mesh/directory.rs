@@ -132,6 +132,16 @@ impl MemberDirectory for Mutex<State> {
         links.map(|(peer, _)| describe_link(peer)).collect()
     }
 
+    fn is_link_selected(&self, peer: &NodeId) -> bool {
+        self.lock().link_table.is_selected(peer)
+    }
+
+    fn record_link_use(&self, peer: NodeId, is_selected: bool) {
+        let mut state = self.lock();
+        state.record_link_use(peer, is_selected);
+        state.sync_if_recovered(&peer);
+    }
+
     fn record_link_failure(&self, peer: &NodeId) {
         self.lock().record_failure(peer);
     }

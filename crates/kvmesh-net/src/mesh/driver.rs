@@ -178,6 +178,12 @@ fn collect_due_actions(state: &mut State) -> Vec<Action> {
         .map(Action::Disconnect)
         .collect();
     actions.extend(std::iter::from_fn(|| state.reconciler.poll_transmit()).map(Action::Reconcile));
+    actions.extend(
+        state
+            .unlinked_peers
+            .extract_if(.., |_| true)
+            .map(Action::Unlink),
+    );
     if take_expired(&mut state.save_deadline, now) {
         actions.push(Action::Save);
     }

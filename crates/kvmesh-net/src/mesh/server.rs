@@ -107,14 +107,10 @@ impl Mesh {
                 announcements,
             } => {
                 let mut state = self.lock_state();
-                let is_linked = state.link_table.set_selected_by_peer(peer, is_selected);
+                state.record_link_use(peer, is_selected);
                 state.receive_records(peer, &records);
                 drop(state);
                 self.receive_announcements(peer, &announcements);
-                if !is_linked {
-                    // This box restarted, or its first `Unlink` was lost.
-                    self.send_request(peer, &Request::Unlink);
-                }
                 encode_message(&())
             }
             Request::Unlink => {

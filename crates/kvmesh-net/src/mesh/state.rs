@@ -81,6 +81,8 @@ pub struct State {
     pub subscribers: Vec<mpsc::UnboundedSender<MeshChange>>,
     /// Peers that lost their membership and may still have a session.
     pub removed_peers: Vec<NodeId>,
+    /// Peers that push to this box, although neither end selects their link.
+    pub unlinked_peers: BTreeSet<NodeId>,
     /// The invitations of peers that were authorized by certificate and are not listed yet.
     pub unlisted_peers: BTreeMap<NodeId, PublicKey>,
     /// The last peers whose certificate is of an invitation that was closed without them.
@@ -130,6 +132,7 @@ impl State {
             driver_wakeup: Arc::default(),
             subscribers: Vec::new(),
             removed_peers: Vec::new(),
+            unlinked_peers: BTreeSet::new(),
             unlisted_peers: BTreeMap::new(),
             excluded_peers: VecDeque::new(),
             refusal_counts: BTreeMap::new(),
@@ -342,6 +345,15 @@ impl State {
     pub fn schedule_sync(&mut self, peer: &NodeId) {
         if let Some(link) = self.link_table.links.get_mut(peer) {
             link.sync_deadline = Some(Instant::now());
+            self.driver_wakeup.notify_one();
+        }
+    }
+
+    /// Notes a push of `peer`, which tells whether it has selected this box as a link.
+    pub fn record_link_use(&mut self, peer: NodeId, is_selected: bool) {
+        if !self.link_table.set_selected_by_peer(peer, is_selected) {
+            // This box restarted, or its first `Unlink` was lost.
+            self.unlinked_peers.insert(peer);
             self.driver_wakeup.notify_one();
         }
     }

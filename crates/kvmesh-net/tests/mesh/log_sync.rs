@@ -1,9 +1,12 @@
 //! The log's storage and exchanges, with entries that are appended without a quorum.
 
+mod dishonest_peer;
+mod flash;
+
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kvmesh_log::{BlobRef, Entry, EntryBody, Key, NameHash, TextBlob, Value};
+use kvmesh_log::{BlobRef, Entry, EntryBody, EntryId, Key, NameHash, TextBlob, Value};
 use kvmesh_net::mesh::Mesh;
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 use rand::rngs::StdRng;
@@ -146,5 +149,99 @@ fn merge_delivers_every_entry_and_takes_one_round_trip_between_equal_boxes() {
         cluster.network.take_counters();
         log.merge_with(peer).await.unwrap();
         assert_eq!(cluster.network.take_counters().count_packets(), 2);
+    });
+}
+
+#[test]
+fn entry_that_fills_several_datagrams_spreads() {
+    run_simulation(async {
+        let cluster = start_cluster(1, 4).await;
+        let (entry, blob) = sign_text(&cluster, 0, "house", "text");
+        let body = EntryBody {
+            supersedes: (0..=u8::MAX).map(|index| EntryId([index; 16])).collect(),
+            ..entry.body().clone()
+        };
+        let operator = cluster.operator.key_pair();
+        let entry = Entry::sign(&operator.public_key(), operator, body).unwrap();
+        let log = cluster.meshes[0].log();
+        log.append(std::slice::from_ref(&entry), &[blob])
+            .await
+            .unwrap();
+        cluster
+            .wait_until(0..4, 2, |mesh| has_text(mesh, &entry))
+            .await;
+    });
+}
+
+#[test]
+fn download_resumes_from_another_holder() {
+    run_with_seeds(async |seed| {
+        let cluster = start_cluster(seed, 4).await;
+        // The box 3 gets 20 chunks of each other box, and the text has 31.
+        let mut chunk_counts = [0; 4];
+        cluster.network.set_packet_filter(move |packet| {
+            let is_chunk = packet.destination == 3 && packet.payload.len() > 1150;
+            chunk_counts[packet.source] += usize::from(is_chunk);
+            !is_chunk || chunk_counts[packet.source] <= 20
+        });
+        let entry = append_text(&cluster, 0, "house", &create_random_text(0, 60_000)).await;
+        cluster
+            .wait_until([3], 10, |mesh| has_text(mesh, &entry))
+            .await;
+    });
+}
+
+#[test]
+fn entry_passes_the_revocation_gate_and_its_blob_does_not() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_cluster(seed, 4).await;
+        cluster.network.kill_node(3);
+        let entry = append_text(&cluster, 0, "house", "text").await;
+        sleep_seconds(10).await;
+        (0..3).for_each(|index| cluster.network.kill_node(index));
+        for index in [0, 3] {
+            cluster.start_box(index).await;
+        }
+        sleep_seconds(90).await;
+        assert!(has_entry(&cluster.meshes[3], &entry));
+        assert!(!has_text(&cluster.meshes[3], &entry));
+        cluster.start_box(1).await;
+        cluster
+            .wait_until([3], 30, |mesh| has_text(mesh, &entry))
+            .await;
+    });
+}
+
+#[test]
+fn offer_of_a_blob_reaches_all_boxes_and_ages_without_a_holder() {
+    run_with_seeds(async |seed| {
+        let cluster = start_cluster(seed, 20).await;
+        // Only the box 1 hears the holder, and it gets no chunk.
+        cluster.network.set_packet_filter(|packet| {
+            packet.source != 0 || (packet.destination == 1 && packet.payload.len() < 1000)
+        });
+        let entry = append_text(&cluster, 0, "house", &create_random_text(0, 7000)).await;
+        let list_ages = || {
+            let logs = cluster.meshes[1..].iter().map(Mesh::log);
+            logs.map(|log| {
+                log.get_last_offer_time(&get_blob(&entry))
+                    .unwrap()
+                    .elapsed()
+                    .as_secs()
+            })
+        };
+        sleep_seconds(600).await;
+        assert!(
+            list_ages().all(|age_s| age_s < 240),
+            "{:?}",
+            Vec::from_iter(list_ages())
+        );
+        cluster.network.kill_node(0);
+        sleep_seconds(300).await;
+        assert!(
+            list_ages().all(|age_s| age_s >= 299),
+            "{:?}",
+            Vec::from_iter(list_ages())
+        );
     });
 }

@@ -1,0 +1,126 @@
+//! Pushes entries over a link, and receives them.
+//!
+//! A link costs at least one packet in each direction. So a box sends no response where a request
+//! of its own acknowledges the push: an equal push that crosses it, or the request for its blob.
+
+use std::collections::BTreeMap;
+
+use kvmesh_core::identity::NodeId;
+use kvmesh_log::sync::{MAX_OFFERED_ID_COUNT, Offer, Request, SetDigest, Summary};
+use kvmesh_log::{BlobRef, Entry, EntryId, Insertion};
+use tokio::sync::oneshot;
+
+use super::handle::Log;
+
+/// The pushes that await their acknowledgement.
+pub(super) type PendingPushes = BTreeMap<NodeId, PendingPush>;
+
+pub(super) struct PendingPush {
+    summary: Summary,
+    /// Of the only entry.
+    blob: Option<BlobRef>,
+    /// Dropping it acknowledges the push.
+    _sender: oneshot::Sender<()>,
+}
+
+impl Log {
+    /// Returns whether `peer` has acknowledged the push.
+    pub(super) async fn push_entries(&self, peer: NodeId, ids: &[EntryId]) -> bool {
+        let is_selected = self.directory().is_link_selected(&peer);
+        let (sender, acknowledgement) = oneshot::channel();
+        let request = {
+            let mut replica = self.lock_replica();
+            let summary = replica.create_summary(peer);
+            let entry = ids.first().filter(|_| ids.len() == 1);
+            let push = PendingPush {
+                summary: summary.clone(),
+                blob: entry.and_then(|id| replica.register.get(id)?.blob()),
+                _sender: sender,
+            };
+            self.inner.pending_pushes.lock().insert(peer, push);
+            let offer = replica.create_offer(ids);
+            Request::Push {
+                is_selected,
+                summary,
+                offer,
+            }
+        };
+        let response = tokio::select! {
+            biased;
+            _ = acknowledgement => return true,
+            response = self.call_peer(peer, &request, self.select_policy(&peer)) => response,
+        };
+        self.inner.pending_pushes.lock().remove(&peer);
+        match &response {
+            Some(summary) => self.handle_summary(peer, summary),
+            None => self.directory().record_link_failure(&peer),
+        }
+        response.is_some()
+    }
+
+    /// Returns the response, if one is needed. A repeated push always gets one.
+    pub(super) fn receive_push(
+        &self,
+        peer: NodeId,
+        summary: &Summary,
+        offer: Offer,
+    ) -> Option<Summary> {
+        let previous_digest = self.get_digest();
+        let is_single_entry = matches!(&offer, Offer::Entries(entries) if entries.len() == 1);
+        let ids = self.receive_offer(peer, summary, offer);
+        if self.acknowledge_push(peer, |push| push.summary == *summary) {
+            return None;
+        }
+        let mut replica = self.lock_replica();
+        let blob = ids.first().and_then(|id| replica.register.get(id)?.blob());
+        let requests_blob = is_single_entry
+            && summary.digest != previous_digest
+            && summary.digest == replica.machine.digest()
+            && blob.is_some_and(|blob| replica.downloads.is_only_download(&peer, &blob));
+        (!requests_blob).then(|| replica.create_summary(peer))
+    }
+
+    pub(super) fn acknowledge_by_blob_request(&self, peer: NodeId, blob: BlobRef) {
+        self.acknowledge_push(peer, |push| push.blob == Some(blob));
+    }
+
+    /// Ends the push to `peer` if it satisfies `condition`, and returns whether it did.
+    fn acknowledge_push(&self, peer: NodeId, condition: impl Fn(&PendingPush) -> bool) -> bool {
+        let mut pushes = self.inner.pending_pushes.lock();
+        pushes.get(&peer).is_some_and(condition) && pushes.remove(&peer).is_some()
+    }
+
+    fn get_digest(&self) -> SetDigest {
+        self.lock_replica().machine.digest()
+    }
+
+    /// Inserts the entries in `offer`, and schedules the download of the others. Returns their IDs.
+    pub(super) fn receive_offer(
+        &self,
+        peer: NodeId,
+        summary: &Summary,
+        offer: Offer,
+    ) -> Vec<EntryId> {
+        let mut obsolete_ids = Vec::new();
+        let mut ids = match offer {
+            Offer::Ids(ids) => ids,
+            Offer::Entries(encodings) => {
+                // An invalid entry ends the offer, which bounds the cost of verifying it.
+                let entries: Vec<_> = encodings
+                    .iter()
+                    .map_while(|encoded| Entry::verify(&self.operator_key(), encoded).ok())
+                    .collect();
+                let results = self.insert_entries(Some(peer), &entries, &[]);
+                for (entry, result) in std::iter::zip(&entries, results) {
+                    obsolete_ids.extend((result == Ok(Insertion::Obsolete)).then(|| entry.id()));
+                }
+                entries.iter().map(|entry| entry.id()).collect()
+            }
+        };
+        ids.retain(|id| !obsolete_ids.contains(id));
+        ids.truncate(MAX_OFFERED_ID_COUNT);
+        self.lock_replica().handle_summary(peer, summary, &ids);
+        self.inner.driver_wakeup.notify_one();
+        ids
+    }
+}
