@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::join_all;
 use kvmesh_control::protocol::{ListResponse, encode_message};
 use kvmesh_core::identity::NodeId;
