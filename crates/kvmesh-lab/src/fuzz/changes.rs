@@ -1,15 +1,18 @@
 //! Makes the operator's changes, and checks that confirmed ones are durable and reach every member.
 
 use std::cell::RefCell;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
-use kvmesh_net::mesh::{
-    HISTORY_LENGTH, Mesh, MeshView, SignedChange, TemplateEdit, TemplateHistory, ViewScope,
-};
+use kvmesh_log::quorum::{QuorumSet, compute_write_size};
+use kvmesh_log::templates::{TemplateEdit, TemplateEntries, TemplateHistory};
+use kvmesh_log::{Entry, HISTORY_LENGTH, Key, NameHash, Register};
+use kvmesh_net::mesh::{Mesh, ViewScope};
+use kvmesh_net::operator::{self, ChangeTarget, Snapshot, fetch_snapshot, read_quorum};
 use tokio::time::{Instant, timeout};
 
 use super::Findings;
@@ -17,6 +20,8 @@ use super::case::Edit;
 use crate::simulation::SimulatedCluster;
 
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A revocation by ID is also signed without a read quorum.
+const REVOCATION_READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// The disks that must have a change when it is confirmed.
 const REPLICA_COUNT: usize = 3;
 
@@ -36,10 +41,11 @@ pub struct Change {
     /// The node that it was submitted to.
     pub node: usize,
     pub signing_time: Instant,
-    pub is_confirmed: bool,
-    /// The signed record that the change consists of, without a closure's copy.
+    pub confirmation_time: Option<Instant>,
+    /// The signed record of a revocation or a closure. Empty for a template.
     pub record: Bytes,
-    version: u64,
+    pub entries: Vec<Arc<Entry>>,
+    blobs: Vec<Bytes>,
     pub texts: TemplateTexts,
 }
 
@@ -83,150 +89,257 @@ impl ChangeLog {
     ) {
         let submit = async {
             let mesh = cluster.get_mesh(node)?;
-            let (change, encoded) = self.sign_change(cluster, node, request).await?;
+            let snapshot = self
+                .read_snapshot(cluster, node, &request, findings)
+                .await?;
+            let (change, signed) = self.sign_change(cluster, node, request, &snapshot)?;
             let index = self.changes.borrow().len();
             self.changes.borrow_mut().push(change);
-            let submit = async move { Ok(mesh.submit_change(&encoded).await?) };
-            cluster.run_on_node(node, submit).await.map(|()| index)
+            let target = mesh.clone();
+            let submit = async move {
+                let request = operator::Request::Submit {
+                    change: (&signed).into(),
+                    base: None,
+                };
+                Ok(target.send_request(request).await?)
+            };
+            cluster.run_on_node(node, submit).await?;
+            let sets = [
+                snapshot.get_active_sets().sets,
+                mesh.log().get_active_sets().sets,
+            ]
+            .concat();
+            self.check_replicas(cluster, index, &sets, findings);
+            // Without a set, the command reports the change as confirmed only after it has named one.
+            let confirm = || {
+                self.changes.borrow_mut()[index]
+                    .confirmation_time
+                    .get_or_insert_with(Instant::now);
+            };
+            if !sets.is_empty() || self.changes.borrow()[index].entries.is_empty() {
+                confirm();
+            }
+            let operator = cluster.operator().clone();
+            let update = async move { Ok(operator.update_quorum(&mesh).await?) };
+            cluster.run_on_node(node, update).await.map(|()| confirm())
         };
-        if let Ok(Ok(index)) = timeout(CHANGE_TIMEOUT, submit).await {
-            self.changes.borrow_mut()[index].is_confirmed = true;
-            self.check_replicas(cluster, index, findings);
-        }
+        let _ = timeout(CHANGE_TIMEOUT, submit).await;
     }
 
-    async fn sign_change(
+    /// Reads the quorum, which must deliver every confirmed entry.
+    async fn read_snapshot(
+        &self,
+        cluster: &SimulatedCluster,
+        node: usize,
+        request: &Request,
+        findings: &Findings,
+    ) -> Result<Snapshot> {
+        let (mesh, start_time) = (cluster.get_mesh(node)?, Instant::now());
+        let revoked_id = match request {
+            Request::Revoke { id, .. } => Some(*id),
+            _ => None,
+        };
+        let read = async move {
+            match revoked_id {
+                Some(id) => _ = read_quorum(&mesh, REVOCATION_READ_TIMEOUT, &[id]).await,
+                None => read_quorum(&mesh, CHANGE_TIMEOUT, &[]).await?,
+            }
+            Ok(fetch_snapshot(&mesh).await?)
+        };
+        let snapshot = cluster.run_on_node(node, read).await?;
+        for change in self.changes.borrow().iter() {
+            if revoked_id.is_none()
+                && change
+                    .confirmation_time
+                    .is_some_and(|time| time < start_time)
+            {
+                let is_valid = change.is_in_register(&snapshot.register)
+                    || self.may_be_hidden(change.signing_time, Instant::now());
+                findings.check("command_view", is_valid, || {
+                    format!(
+                        "a command on node {node} did not see the confirmed {:?}",
+                        change.subject
+                    )
+                });
+            }
+        }
+        Ok(snapshot)
+    }
+
+    /// A read finds a confirmed change unless more than one disk was restored since its signing.
+    pub fn may_be_hidden(&self, signing_time: Instant, read_end_time: Instant) -> bool {
+        self.count_restorations(signing_time..=read_end_time) > 1
+    }
+
+    fn count_restorations(&self, period: RangeInclusive<Instant>) -> usize {
+        let times = self.restoration_times.borrow();
+        times.iter().filter(|time| period.contains(time)).count()
+    }
+
+    fn sign_change(
         &self,
         cluster: &SimulatedCluster,
         node: usize,
         request: Request,
-    ) -> Result<(Change, Bytes)> {
-        let (operator, mesh) = (cluster.operator(), cluster.get_mesh(node)?);
-        let scopes = match &request {
-            Request::Publish { name, .. }
-            | Request::Stage { name, .. }
-            | Request::Edit { name, .. } => TemplateHistory::get_scopes(name).to_vec(),
-            Request::Revoke { .. } | Request::CloseInvitation => vec![ViewScope::Members],
-        };
-        let view = (cluster.run_on_node(node, get_view(mesh, scopes))).await?;
+        snapshot: &Snapshot,
+    ) -> Result<(Change, kvmesh_log::Change)> {
+        let (operator, register) = (cluster.operator(), &snapshot.register);
         let sign_edit = |name: String, edit: TemplateEdit| -> Result<_> {
             let texts = match &edit {
                 TemplateEdit::Publish(text) => [Some(text.clone()), None],
                 TemplateEdit::Stage(text) => {
-                    let current = view.get_template(&name);
-                    let current_text = current.and_then(|template| template.text.clone());
-                    [current_text, Some(text.clone())]
+                    let current = TemplateEntries::new(register, NameHash::compute(&name));
+                    [
+                        current.text.and_then(|entry| self.find_text(entry)),
+                        Some(text.clone()),
+                    ]
                 }
-                TemplateEdit::Remove => [None, None],
+                _ => [None, None],
             };
             // A reference would keep a node's allocation alive, and look like a leak.
             let texts = texts.map(|text| text.as_deref().map(Arc::from));
-            let change = operator.sign_template_edit(&view, &name, edit, 0)?;
+            let change = operator.sign_edit(snapshot, &name, edit)?;
             Ok((Subject::Template(name), change, texts))
         };
-        let (subject, SignedChange { encoded, version }, texts) = match request {
+        let (subject, signed, texts) = match request {
             Request::Publish { name, text } => sign_edit(name, TemplateEdit::Publish(text))?,
             Request::Stage { name, text } => {
-                self.check_view_is_current(&view, &name)?;
+                self.check_view_is_current(register, &name)?;
                 sign_edit(name, TemplateEdit::Stage(text))?
             }
             Request::Edit { name, edit } => {
-                self.check_view_is_current(&view, &name)?;
-                let edit = plan_edit(&view, &name, &edit).context("the edit does not apply")?;
-                sign_edit(name, edit)?
+                self.check_view_is_current(register, &name)?;
+                let edit = self.plan_edit(register, &name, &edit);
+                sign_edit(name, edit.context("the edit does not apply")?)?
             }
             Request::Revoke { node, id } => (
                 Subject::Revocation(node),
-                operator.sign_revocation(id)?,
+                operator.sign_revocation(id)?.into(),
                 [None, None],
             ),
             Request::CloseInvitation => {
                 let signed = operator.sign_invitation_closure(
-                    &view,
+                    &snapshot.members_view,
                     cluster.settings().create_open_invitation().id(),
                 )?;
-                (Subject::InvitationClosure, signed, [None, None])
+                (Subject::InvitationClosure, signed.into(), [None, None])
             }
         };
         let change = Change {
             subject,
             node,
             signing_time: Instant::now(),
-            is_confirmed: false,
-            record: get_first_record(&encoded),
-            version,
+            confirmation_time: None,
+            record: get_first_record(&signed.records),
+            entries: signed.entries.clone(),
+            blobs: signed.blobs.clone(),
             texts,
         };
-        Ok((change, encoded))
+        Ok((change, signed))
     }
 
-    /// The command line refuses a relative edit in the same case.
-    fn check_view_is_current(&self, view: &MeshView, name: &str) -> Result<()> {
+    /// The command line would first restore the last edit from the operator's replica.
+    fn check_view_is_current(&self, register: &Register, name: &str) -> Result<()> {
         let subject = Subject::Template(name.into());
         let changes = self.changes.borrow();
         let last_change = changes.iter().rfind(|change| change.subject == subject);
         ensure!(
-            last_change.is_none_or(|change| change.version <= view.get_template_version(name)),
+            last_change.is_none_or(|change| change.is_in_register(register)),
             "the node lacks the last version of `{name}`"
         );
         Ok(())
     }
 
+    fn plan_edit(&self, register: &Register, name: &str, edit: &Edit) -> Option<TemplateEdit> {
+        let history = TemplateHistory::new(register, NameHash::compute(name));
+        let entry = match edit {
+            Edit::Remove => return Some(TemplateEdit::Remove),
+            Edit::Activate => history.current.staged_text?,
+            Edit::Rollback => history.list_earlier_texts().first()?.1,
+            Edit::Stage(_) => return None,
+        };
+        self.find_text(entry).map(TemplateEdit::Publish)
+    }
+
+    fn find_text(&self, entry: &Arc<Entry>) -> Option<Arc<str>> {
+        let changes = self.changes.borrow();
+        let change = changes
+            .iter()
+            .find(|change| change.entries.contains(entry))?;
+        let is_staged = matches!(entry.body().key, Key::StagedTemplate(_));
+        change.texts[usize::from(is_staged)].clone()
+    }
+
     /// Looks for a change that was just confirmed in the files that would survive a power cut.
-    fn check_replicas(&self, cluster: &SimulatedCluster, index: usize, findings: &Findings) {
+    /// `sets` are those that its node knew at the signing or the confirmation.
+    fn check_replicas(
+        &self,
+        cluster: &SimulatedCluster,
+        index: usize,
+        sets: &[QuorumSet],
+        findings: &Findings,
+    ) {
         let changes = self.changes.borrow();
         let change = &changes[index];
-        // A later change may have replaced the record on a disk.
-        let replacements = changes[index..]
-            .iter()
-            .filter(|other| other.subject == change.subject);
-        let has_record = |node: &usize| {
+        let has_change = |node: &usize| {
             let files = cluster
                 .network()
                 .get_disk(*node)
                 .list_durable_files("records/");
-            (files.iter()).any(|file| {
-                replacements
-                    .clone()
-                    .any(|other| contains_bytes(file, &other.record))
-            })
+            let is_saved = |part: &[u8]| files.iter().any(|file| contains_bytes(file, part));
+            // A later closure may have replaced the record on a disk.
+            let mut replacements = changes[index..]
+                .iter()
+                .filter(|other| other.subject == change.subject);
+            change.entries.iter().all(|entry| is_saved(entry.encoded()))
+                && change.blobs.iter().all(|blob| is_saved(blob))
+                && (change.record.is_empty() || replacements.any(|other| is_saved(&other.record)))
         };
-        let disk_count = (0..cluster.count_nodes())
-            .filter(has_record)
-            .take(REPLICA_COUNT)
-            .count();
-        let lost_disk_count = (self.restoration_times.borrow().iter())
-            .filter(|time| **time >= change.signing_time)
-            .count();
-        findings.check("confirmed_change", disk_count + lost_disk_count >= REPLICA_COUNT, || {
+        let holder_ids: Vec<_> = (0..cluster.count_nodes())
+            .filter(has_change)
+            .map(|node| cluster.settings().derive_node_key(node).public_key())
+            .collect();
+        let lost_disk_count = self.count_restorations(change.signing_time..=Instant::now());
+        let has_write_quorum = |set: &QuorumSet| {
+            let holders = set.members.iter().filter(|id| holder_ids.contains(id));
+            holders.count() + lost_disk_count >= compute_write_size(set.members.len())
+        };
+        // A revocation is also confirmed by the members that it leaves, however few.
+        let needs_quorum = !sets.is_empty() && change.record.is_empty();
+        let is_durable = holder_ids.len() + lost_disk_count >= REPLICA_COUNT
+            && (!needs_quorum || sets.iter().any(has_write_quorum));
+        findings.check("confirmed_change", is_durable, || {
             format!(
-                "{:?} was confirmed by node {} while {disk_count} disks had it; expected {REPLICA_COUNT}",
-                change.subject, change.node
+                "{:?} was confirmed by node {} while {} disks had it; expected {REPLICA_COUNT} and a write quorum",
+                change.subject, change.node, holder_ids.len()
             )
         });
     }
 
-    /// `mesh` must have every confirmed change within the history length, and no earlier one in effect.
+    /// `mesh` must have every confirmed change, its text within the history length, and no earlier
+    /// one in effect.
     pub fn check_final_records(&self, node: usize, mesh: &Mesh, findings: &Findings) {
         let changes = self.changes.borrow();
         for (index, change) in changes.iter().enumerate() {
             let accepted_changes = changes[index..]
                 .iter()
                 .filter(|other| other.subject == change.subject);
-            if !change.is_confirmed {
+            if change.confirmation_time.is_none() {
                 continue;
             }
             let is_present = match &change.subject {
                 Subject::Template(name) => {
-                    let mut templates = mesh.get_published_templates().into_iter();
-                    let texts = (templates.find(|template| template.name == *name))
+                    let log = mesh.log();
+                    let texts = log
+                        .get_published_template(name)
                         .map_or([None, None], |template| {
                             [template.text, template.staged_text]
                         });
-                    let revisions = mesh.export_view(&ViewScope::Template(name.clone()));
+                    let mut blobs = change.entries.iter().filter_map(|entry| entry.blob());
                     accepted_changes.clone().any(|other| other.texts == texts)
-                        && (accepted_changes.skip(1).count() > usize::from(HISTORY_LENGTH)
-                            || contains_bytes(&revisions, &change.record))
+                        && log.read(|register| change.is_in_register(register))
+                        && (accepted_changes.skip(1).count() > HISTORY_LENGTH
+                            || blobs.all(|blob| log.has_blob(&blob)))
                 }
                 Subject::Revocation(_) | Subject::InvitationClosure => {
                     has_member_record(mesh, &change.record)
@@ -234,37 +347,28 @@ impl ChangeLog {
             };
             findings.check("surviving_change", is_present, || {
                 format!(
-                    "node {node} lacks version {} of {:?}, which node {} confirmed",
-                    change.version, change.subject, change.node
+                    "node {node} lacks change {index}, of {:?}, which node {} confirmed",
+                    change.subject, change.node
                 )
             });
         }
     }
 }
 
-async fn get_view(mesh: Mesh, scopes: Vec<ViewScope>) -> Result<MeshView> {
-    mesh.catch_up().await?;
-    let views = scopes.iter().map(|scope| mesh.export_view(scope));
-    Ok(MeshView::decode(
-        mesh.operator_key(),
-        &MeshView::concatenate(views),
-    )?)
-}
-
-fn plan_edit(view: &MeshView, name: &str, edit: &Edit) -> Option<TemplateEdit> {
-    let text = match edit {
-        Edit::Remove => return Some(TemplateEdit::Remove),
-        Edit::Activate => view.get_template(name)?.staged_text.clone()?,
-        Edit::Rollback => TemplateHistory::new(view, name).find_previous_text().ok()?,
-        Edit::Stage(_) => return None,
-    };
-    Some(TemplateEdit::Publish(text))
+impl Change {
+    fn is_in_register(&self, register: &Register) -> bool {
+        self.entries
+            .iter()
+            .all(|entry| register.contains(&entry.id()))
+    }
 }
 
 /// Each record starts with the length of its remainder.
-fn get_first_record(records: &Bytes) -> Bytes {
-    let prefix = *records.first_chunk().expect("a change has a record");
-    records.slice(..prefix.len() + u32::from_le_bytes(prefix) as usize)
+fn get_first_record(records: &[u8]) -> Bytes {
+    let size_bytes = records.first_chunk().map_or(0, |prefix| {
+        prefix.len() + u32::from_le_bytes(*prefix) as usize
+    });
+    Bytes::copy_from_slice(&records[..size_bytes])
 }
 
 pub fn has_member_record(mesh: &Mesh, record: &[u8]) -> bool {

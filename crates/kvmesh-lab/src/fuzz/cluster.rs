@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::Findings;
 use super::case::{Action, Case, Edit, Injection};
 use super::changes::{ChangeLog, Request, Subject};
+use super::currency::CurrencyChecker;
 use super::dishonesty::{WrongPositions, forge_block_files};
 use super::final_state::check_final_state;
 use super::revocation::Revocation;
@@ -48,6 +49,7 @@ pub struct FaultyCluster<'a> {
     disk_copies: RefCell<BTreeMap<usize, Vec<(String, Bytes)>>>,
     stopped_nodes: RefCell<BTreeSet<usize>>,
     pub(super) change_log: ChangeLog,
+    currency_checker: CurrencyChecker,
     revocation: OnceCell<Revocation>,
     wrong_positions: WrongPositions,
 }
@@ -81,6 +83,7 @@ impl<'a> FaultyCluster<'a> {
             disk_copies: RefCell::default(),
             stopped_nodes: RefCell::default(),
             change_log: ChangeLog::default(),
+            currency_checker: CurrencyChecker::default(),
             revocation: OnceCell::new(),
             wrong_positions,
         })
@@ -339,6 +342,10 @@ impl<'a> FaultyCluster<'a> {
 #[async_trait(?Send)]
 impl Cluster for FaultyCluster<'_> {
     async fn send_prompt(&self, node: usize, request: &ChatRequest) -> Result<Answer> {
+        if self.get_revoked_node() != Some(node) {
+            self.currency_checker
+                .start_request(&self.inner, node, &self.change_log);
+        }
         self.inner.send_prompt(node, request).await
     }
 
@@ -364,6 +371,7 @@ impl Cluster for FaultyCluster<'_> {
     async fn start_node(&self, node: usize, variant: ModelVariant) -> Result<()> {
         self.stopped_nodes.borrow_mut().remove(&node);
         let disk = self.inner.network().get_disk(node);
+        self.currency_checker.record_start(node);
         disk.set_node_starting(true);
         self.inner.start_node(node, variant).await?;
         disk.set_node_starting(false);
@@ -371,6 +379,7 @@ impl Cluster for FaultyCluster<'_> {
     }
 
     fn set_paused(&self, node: usize, is_paused: bool) -> Result<()> {
+        self.currency_checker.record_pause_event(node);
         self.inner.set_paused(node, is_paused)
     }
 
@@ -404,6 +413,8 @@ impl Cluster for FaultyCluster<'_> {
 
     fn end_measurement(&self) {
         let revoked_node = self.get_revoked_node();
+        self.currency_checker
+            .check_requests(&self.change_log, &self.findings);
         check_final_state(&self.inner, revoked_node, &self.change_log, &self.findings);
     }
 }

@@ -10,6 +10,7 @@
 mod case;
 mod changes;
 mod cluster;
+mod currency;
 mod dishonesty;
 mod fault_counts;
 mod final_state;
