@@ -53,8 +53,9 @@ pub fn diagnose_box(options: &ClientOptions, output: Output) -> anyhow::Result<E
             json["state_bytes_per_token"] = json!(status.state_bytes_per_token);
             json["uncoded_state_reason"] = json!(status.uncoded_state_reason);
             // Not a problem, because `doctor` must succeed during an installation.
-            let warnings = (status.membership)
-                .map_or_else(Vec::new, |membership| membership.invitation_warnings);
+            let warnings = (status.membership).map_or_else(Vec::new, |membership| {
+                [membership.quorum_warnings, membership.invitation_warnings].concat()
+            });
             for warning in &warnings {
                 rows.push("Warning", warning);
             }

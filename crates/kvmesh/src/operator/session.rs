@@ -12,6 +12,7 @@ use kvmesh_log::{BlobRef, Change, Key, Register};
 use kvmesh_net::log::QUORUM_TIMEOUT;
 use kvmesh_net::mesh::{KnownMembers, MeshError, MeshView, Operator, REPLICA_COUNT, SignedChange};
 use kvmesh_net::operator::{ChangeError, Snapshot, read_quorum, restore_change};
+use kvmesh_net::transport::PROTOCOL_VERSION;
 
 use super::journal::{Journal, warn_if_unsaved};
 use super::progress::wait_for_quorum;
@@ -26,6 +27,7 @@ use crate::viewer::ViewerOptions;
 const POLL_TIMEOUT: Duration = Duration::from_secs(60);
 /// Of a read without which the command continues.
 const OPTIONAL_READ_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_LISTED_LABEL_COUNT: usize = 5;
 const READ_MESSAGE: &str = "Waiting up to 60 s until the box has read the quorum";
 const SAVE_MESSAGE: &str =
     "Waiting up to 60 s until the quorum and three boxes have saved the change";
@@ -146,7 +148,22 @@ impl OperatorSession {
         Ok(())
     }
 
-    fn warn_of_old_releases(&self) {}
+    /// Such boxes keep their templates, and keep serving a revoked box.
+    fn warn_of_old_releases(&self) {
+        let members = self.members_view.get_members();
+        let old_members = members
+            .iter()
+            .filter(|member| member.protocol_version < PROTOCOL_VERSION);
+        let labels: Vec<_> = old_members.map(|member| &member.label).collect();
+        if !labels.is_empty() {
+            eprintln!(
+                "warning: this change does not reach the boxes that still run 0.7.0 or earlier ({}, such as {:?}); \
+                 repeat it with that release's program through one of them, as the changelog's upgrade steps describe",
+                labels.len(),
+                &labels[..labels.len().min(MAX_LISTED_LABEL_COUNT)]
+            );
+        }
+    }
 
     /// Fails if closing `invitation` would expel a box that this computer has seen.
     pub fn check_closure(&self, invitation: &PublicKey) -> anyhow::Result<()> {

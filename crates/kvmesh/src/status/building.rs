@@ -14,6 +14,7 @@ use super::grant::PollGrant;
 use super::inventory::{Inventory, TagList, TemplateState};
 use super::poller::{PollOutcome, PollResult};
 use super::problems::{MeshSummary, find_problems};
+use super::quorum::list_quorum_warnings;
 use super::report::BoxReport;
 use super::waits::{WaitReport, WaitSummary, describe_cause};
 use super::{Poller, Problem, ProblemKind, Reporter};
@@ -238,7 +239,7 @@ impl BuildingStatus {
             includes_usage: grant.is_some(),
             totals: sum_totals(&boxes, &wait_reports),
             problem_groups: group_problems(&boxes),
-            warnings: list_warnings(mesh, &members),
+            warnings: list_warnings(mesh, &members, &boxes),
             slowest_boxes: list_slowest_boxes(&boxes),
             templates: count_adoption(templates, &tag_list, &boxes),
             template_count: templates.len(),
@@ -495,8 +496,19 @@ pub(super) fn list_invitation_warnings(mesh: &Mesh) -> Vec<String> {
         .collect()
 }
 
-fn list_warnings(mesh: &Mesh, members: &[Arc<Member>]) -> Vec<String> {
-    let mut warnings = list_invitation_warnings(mesh);
+fn list_warnings(mesh: &Mesh, members: &[Arc<Member>], boxes: &[BoxStatus]) -> Vec<String> {
+    let mut warnings = list_quorum_warnings(mesh, |id| {
+        let status = boxes.iter().find(|status| status.id == *id);
+        let mut problems = status.into_iter().flat_map(|status| &status.problems);
+        // A box that cannot save confirms nothing.
+        problems.any(|problem| {
+            matches!(
+                problem.code,
+                ProblemKind::Unreachable | ProblemKind::FailedSaves
+            )
+        })
+    });
+    warnings.extend(list_invitation_warnings(mesh));
     // An attestation holds only for the fingerprint of the box that signed it.
     let mut names_by_count = BTreeMap::<_, Vec<_>>::new();
     for template in mesh.get_published_templates() {

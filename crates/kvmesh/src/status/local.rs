@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::building::list_invitation_warnings;
 use super::probe::{ProbeOutcome, ProbeResult};
 use super::problems::{MeshSummary, find_problems};
+use super::quorum::list_quorum_warnings;
 use super::report::BoxReport;
 use super::waits::WaitSummary;
 use super::{Problem, ProblemKind, Reporter, count_reachable, list_neighbors};
@@ -57,6 +58,9 @@ pub struct Membership {
     /// One for each open invitation that has enrolled a member.
     #[serde(default)]
     pub invitation_warnings: Vec<String>,
+    /// Without a probe, they cover only revoked members.
+    #[serde(default)]
+    pub quorum_warnings: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -98,7 +102,7 @@ impl LocalStatus {
             report.failed_save_count += u64::from(!probe.is_flash_writable);
         }
         let mut problems = find_problems(&report, &MeshSummary::new(&members));
-        let outcome = probe.and_then(|probe| probe.get_best_outcome());
+        let outcome = probe.as_ref().and_then(|probe| probe.get_best_outcome());
         if outcome == Some(ProbeOutcome::AwaitsSyncedPeer) {
             let summary = "This box or its neighbor has restarted and has reached no third box, so they share nothing yet";
             problems.push(Problem::new(ProblemKind::NoSyncedPeer, summary));
@@ -153,6 +157,11 @@ impl LocalStatus {
                 label: find_member(mesh.local_id()).map(|member| member.label.clone()),
                 member_count: members.len(),
                 invitation_warnings: list_invitation_warnings(mesh),
+                quorum_warnings: list_quorum_warnings(mesh, |id| {
+                    probe
+                        .as_ref()
+                        .is_some_and(|probe| probe.silent_quorum_members.contains(id))
+                }),
             }),
             session_id: None,
             problems,

@@ -9,6 +9,7 @@ mod poller;
 pub mod probe;
 mod problems;
 mod protocol;
+mod quorum;
 mod report;
 pub mod waits;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use kvmesh_core::identity::NodeId;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_node::Node;
@@ -33,6 +33,7 @@ pub struct ProbeResult {
     neighbor_outcomes: BTreeMap<NodeId, ProbeOutcome>,
     join_outcomes: Vec<ProbeOutcome>,
     pub is_flash_writable: bool,
+    pub silent_quorum_members: Vec<NodeId>,
 }
 
 impl ProbeResult {
@@ -44,6 +45,7 @@ impl ProbeResult {
             neighbor_outcomes: BTreeMap::new(),
             join_outcomes: Vec::new(),
             is_flash_writable: write_result.is_ok(),
+            silent_quorum_members: Vec::new(),
         };
         let Some(mesh) = node.mesh() else {
             return result;
@@ -55,8 +57,17 @@ impl ProbeResult {
         // Only a box without neighbors needs its join addresses.
         let join_addresses = join_addresses.iter().filter(|_| neighbors.is_empty());
         let join_probes = join_addresses.map(|address| probe_address(mesh, *address));
-        let (neighbor_outcomes, join_outcomes) =
-            join(join_all(neighbor_probes), join_all(join_probes)).await;
+        let quorum_members = Vec::from_iter(mesh.log().get_active_sets().collect_members());
+        let (neighbor_outcomes, join_outcomes, responsive_ids) = join3(
+            join_all(neighbor_probes),
+            join_all(join_probes),
+            mesh.probe_boxes(&quorum_members),
+        )
+        .await;
+        result.silent_quorum_members = quorum_members;
+        result
+            .silent_quorum_members
+            .retain(|id| !responsive_ids.contains(id));
         result.neighbor_outcomes.extend(neighbor_outcomes);
         result.join_outcomes = join_outcomes;
         result

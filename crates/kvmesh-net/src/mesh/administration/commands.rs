@@ -30,7 +30,10 @@ impl ChangeTarget for Mesh {
                     .map(Response::Blob)
                     .map_err(ChangeError::create_failure);
             }
-            Request::Probe(ids) => return self.probe_boxes(ids).await.map(Response::Boxes),
+            Request::Probe(ids) => {
+                check_length("ids", &ids, MAX_PROBED_BOX_COUNT)?;
+                return Ok(Response::Boxes(self.probe_boxes(&ids).await));
+            }
             Request::Read {
                 timeout,
                 excluded_ids,
@@ -254,16 +257,16 @@ impl Mesh {
         result.map_err(ChangeError::create_failure)
     }
 
-    async fn probe_boxes(&self, ids: Vec<NodeId>) -> Result<Vec<NodeId>, ChangeError> {
-        check_length("ids", &ids, MAX_PROBED_BOX_COUNT)?;
+    /// Merges the log with the boxes `ids`, and returns those that respond.
+    pub async fn probe_boxes(&self, ids: &[NodeId]) -> Vec<NodeId> {
         let _exemption = self.transport().create_breaker_exemption();
-        let probes = ids.into_iter().map(|id| async move {
+        let probes = ids.iter().map(|&id| async move {
             timeout(PROBE_TIMEOUT, self.log().merge_with(id))
                 .await
                 .ok()??;
             Some(id)
         });
-        Ok(join_all(probes).await.into_iter().flatten().collect())
+        join_all(probes).await.into_iter().flatten().collect()
     }
 
     async fn transfer_log(&self, members: Vec<NodeId>) -> Result<(), ChangeError> {
