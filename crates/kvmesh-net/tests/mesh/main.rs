@@ -17,6 +17,7 @@ mod merging;
 mod partial_connectivity;
 mod partitions;
 mod quorum_reads;
+mod quorum_sets;
 mod reconnection;
 mod renumbering;
 mod requests;

@@ -1,0 +1,350 @@
+//! Histories in which a set is named, replaced or lost. See journal/quorum.md.
+
+use std::time::Duration;
+
+use kvmesh_core::identity::KeyPair;
+use kvmesh_log::quorum::compute_write_size;
+use kvmesh_log::templates::TemplateEdit;
+use kvmesh_log::{Change, SetPhase};
+use kvmesh_net::mesh::{ChangeError, Mesh, Operator};
+use kvmesh_net::operator::{ChangeTarget, Request, fetch_snapshot};
+use kvmesh_sim::{DiskFaults, LinkConfig, LinkFault, run_simulation};
+
+use crate::cluster::{Cluster, has_template_text, sleep_seconds};
+use crate::requests::{Response, expect_current_text, request_model};
+
+async fn start_cluster(box_count: usize) -> Cluster {
+    let cluster = Cluster::start(LinkConfig::flat(32), box_count).await;
+    cluster.publish_template(0, "old").await.unwrap();
+    sleep_seconds(30).await;
+    cluster
+}
+
+async fn add_boxes(cluster: &mut Cluster, count: usize) {
+    let indices = Vec::from_iter((cluster.meshes.len()..).take(count));
+    cluster.start_boxes(&indices).await;
+    sleep_seconds(60).await;
+}
+
+async fn can_read(mesh: &Mesh) -> bool {
+    let result = mesh.log().read_quorum(Duration::from_secs(30), true).await;
+    result.is_ok()
+}
+
+/// Signs an edit without a read, as `--without-quorum` does.
+async fn force_publication(cluster: &Cluster, index: usize, text: &str) -> Result<(), ChangeError> {
+    let (operator, mesh) = (&cluster.operator, &cluster.meshes[index]);
+    let snapshot = fetch_snapshot(mesh).await?;
+    let change = operator.sign_edit(&snapshot, "house", TemplateEdit::Publish(text.into()))?;
+    operator.submit_change(mesh, &change, None).await.map(drop)
+}
+
+#[track_caller]
+fn assert_unconfirmed(result: Result<(), ChangeError>) {
+    assert!(
+        matches!(result, Err(ChangeError::Unconfirmed(_))),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn read_repeats_with_the_set_that_a_response_reveals() {
+    run_simulation(async {
+        let mut cluster = start_cluster(22).await;
+        let old_members = cluster.list_quorum_members();
+        let mut others: Vec<_> = (0..22)
+            .filter(|index| !old_members.contains(index))
+            .collect();
+        let reader = others.pop().unwrap();
+        let (kept, replaced) = old_members.split_at(9);
+        cluster.kill_boxes(&[replaced, &[reader]].concat());
+        cluster
+            .operator
+            .update_quorum(&cluster.meshes[0])
+            .await
+            .unwrap();
+        assert!(
+            others
+                .iter()
+                .all(|index| cluster.list_quorum_members().contains(index))
+        );
+        sleep_seconds(30).await;
+
+        // Twelve of the old set miss the edit.
+        let (holders, outdated) = kept.split_at(3);
+        cluster.kill_boxes(outdated);
+        cluster.publish_template(0, "new").await.unwrap();
+        cluster.kill_boxes(&[holders, &others].concat());
+        cluster
+            .start_boxes(&[replaced, outdated, &[reader]].concat())
+            .await;
+        assert!(!can_read(&cluster.meshes[reader]).await);
+        cluster.start_boxes(&others[..2]).await;
+        expect_current_text(&cluster.meshes[reader], "new").await;
+    });
+}
+
+#[test]
+fn new_set_needs_a_write_quorum_of_the_new_and_of_the_old_set() {
+    run_simulation(async {
+        let mut cluster = start_cluster(3).await;
+        let set_error_share = |cluster: &Cluster, write_error_share| {
+            for index in 3..12 {
+                let faults = DiskFaults {
+                    write_error_share,
+                    ..DiskFaults::default()
+                };
+                cluster.network.get_disk(index).set_faults(faults);
+            }
+        };
+        set_error_share(&cluster, 1.0);
+        add_boxes(&mut cluster, 9).await;
+        cluster
+            .operator
+            .update_quorum(&cluster.meshes[0])
+            .await
+            .unwrap_err();
+        assert_eq!(cluster.list_quorum_members(), [0, 1, 2]);
+
+        set_error_share(&cluster, 0.0);
+        cluster.kill_boxes(&[1, 2]);
+        cluster
+            .operator
+            .update_quorum(&cluster.meshes[0])
+            .await
+            .unwrap_err();
+        assert_unconfirmed(force_publication(&cluster, 0, "new").await);
+
+        // The next command finishes the reconfiguration.
+        cluster.start_boxes(&[1, 2]).await;
+        cluster.publish_template(0, "newer").await.unwrap();
+        let active = cluster.meshes[0].log().get_active_sets();
+        assert_eq!(active.get_settled_set().unwrap().members.len(), 12);
+        (0..12).for_each(|index| cluster.network.power_off_node(index));
+        cluster.start_boxes(&Vec::from_iter(5..12)).await;
+        expect_current_text(&cluster.meshes[11], "newer").await;
+    });
+}
+
+#[test]
+fn concurrent_sets_both_count_until_a_command_replaces_them() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(8), 8).await;
+        let other_computer = Operator::new(KeyPair::from_seed([2; 32]));
+        cluster
+            .network
+            .apply_fault(&LinkFault::Partition(vec![0, 1, 2, 3]));
+        cluster.publish_template(0, "old").await.unwrap();
+        other_computer
+            .update_quorum(&cluster.meshes[4])
+            .await
+            .unwrap();
+        cluster.network.apply_fault(&LinkFault::Heal);
+        let has_both_sets = |mesh: &Mesh| mesh.log().get_active_sets().sets.len() == 2;
+        cluster.wait_until(0..8, 120, has_both_sets).await;
+        sleep_seconds(1).await;
+        for (stopped, reader) in [([0, 1], 4), ([4, 5], 0)] {
+            cluster.kill_boxes(&stopped);
+            assert!(!can_read(&cluster.meshes[reader]).await);
+            cluster.start_boxes(&stopped).await;
+        }
+        cluster.publish_template(0, "new").await.unwrap();
+        cluster.kill_boxes(&[0, 1]);
+        expect_current_text(&cluster.meshes[4], "new").await;
+        assert!(can_read(&cluster.meshes[4]).await);
+    });
+}
+
+#[test]
+fn boxes_that_join_do_not_replace_a_missing_quorum() {
+    run_simulation(async {
+        let mut cluster = start_cluster(5).await;
+        cluster.kill_boxes(&[2, 3, 4]);
+        add_boxes(&mut cluster, 4).await;
+        assert_eq!(cluster.meshes[0].get_members().len(), 9);
+        assert_unconfirmed(force_publication(&cluster, 0, "new").await);
+        assert_eq!(cluster.list_quorum_members(), [0, 1, 2, 3, 4]);
+    });
+}
+
+#[test]
+fn holder_of_an_open_invitation_cannot_block_its_closure() {
+    run_simulation(async {
+        let mut cluster = start_cluster(5).await;
+        cluster.close_invitation().await;
+        cluster.invitation = cluster.operator.create_invitation([4; 32]);
+        add_boxes(&mut cluster, 20).await;
+        cluster.publish_template(0, "new").await.unwrap();
+        let members = cluster.list_quorum_members();
+        assert!(
+            members.len() > 5 && compute_write_size(members.len()) <= 5,
+            "{members:?}"
+        );
+
+        cluster.kill_boxes(&Vec::from_iter(5..25));
+        let (operator, mesh) = (&cluster.operator, &cluster.meshes[0]);
+        let view = operator.read_members(mesh).await.unwrap();
+        let closure = operator.sign_selective_closure(&view, cluster.invitation.id(), |_| false);
+        operator
+            .submit_change(mesh, &closure.unwrap().into(), None)
+            .await
+            .unwrap();
+        assert_eq!(cluster.list_quorum_members(), [0, 1, 2, 3, 4]);
+    });
+}
+
+#[test]
+fn unconfirmed_revocations_do_not_shrink_the_set() {
+    run_simulation(async {
+        let mut cluster = start_cluster(5).await;
+        add_boxes(&mut cluster, 1).await;
+        cluster
+            .network
+            .apply_fault(&LinkFault::Partition(vec![2, 3, 4]));
+        for index in [2, 3] {
+            let change = cluster
+                .operator
+                .sign_revocation(cluster.get_id(index))
+                .unwrap();
+            assert_unconfirmed(cluster.meshes[0].submit_change(&change.encoded).await);
+        }
+        // The other side still reads, so this one must confirm nothing.
+        assert!(can_read(&cluster.meshes[4]).await);
+        assert_unconfirmed(force_publication(&cluster, 0, "new").await);
+    });
+}
+
+#[test]
+fn revocation_of_a_dead_box_of_two_leaves_a_working_set() {
+    run_simulation(async {
+        let cluster = start_cluster(2).await;
+        cluster.kill_boxes(&[1]);
+        let change = cluster
+            .operator
+            .sign_revocation(cluster.get_id(1))
+            .unwrap()
+            .into();
+        let result = cluster
+            .operator
+            .submit_change(&cluster.meshes[0], &change, None)
+            .await;
+        assert_eq!(result.unwrap().quorum_error, None);
+        cluster.publish_template(0, "new").await.unwrap();
+    });
+}
+
+#[test]
+fn blank_card_votes_only_after_a_read_quorum() {
+    run_simulation(async {
+        let mut cluster = start_cluster(5).await;
+        cluster.kill_boxes(&[4]);
+        cluster.publish_template(0, "new").await.unwrap();
+        cluster.kill_boxes(&[0, 1, 2, 3]);
+        for index in [2, 3] {
+            cluster.network.get_disk(index).delete_files("records/");
+        }
+        // The blank cards learn the set and the old text, and keep those across a restart.
+        for _ in 0..2 {
+            cluster.kill_boxes(&[2, 3]);
+            cluster.start_boxes(&[2, 3, 4]).await;
+            cluster
+                .wait_until([2, 3], 120, |mesh| has_template_text(mesh, "old"))
+                .await;
+            assert!(!can_read(&cluster.meshes[4]).await);
+            cluster.kill_boxes(&[4]);
+        }
+        cluster.start_boxes(&[0, 1, 4]).await;
+        cluster
+            .wait_until([2, 3], 120, |mesh| mesh.log().is_voter())
+            .await;
+        cluster.kill_boxes(&[0, 1]);
+        assert!(can_read(&cluster.meshes[4]).await);
+        expect_current_text(&cluster.meshes[4], "new").await;
+    });
+}
+
+#[test]
+fn old_card_that_names_only_itself_is_not_current_at_once() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(6), 2).await;
+        let (mesh, members) = (&cluster.meshes[1], vec![cluster.get_id(1)]);
+        let set = cluster.operator.sign_set(&members, SetPhase::Complete, &[]);
+        mesh.send_request(Request::Transfer(members)).await.unwrap();
+        let change = (&Change::from(set.unwrap())).into();
+        mesh.send_request(Request::Submit { change, base: None })
+            .await
+            .unwrap();
+        let disk = cluster.network.get_disk(1);
+        let backup = disk.copy_files("");
+        add_boxes(&mut cluster, 4).await;
+        cluster.publish_template(0, "new").await.unwrap();
+
+        cluster.kill_boxes(&[1]);
+        disk.delete_files("");
+        for (path, content) in backup {
+            disk.set_file(&path, content);
+        }
+        cluster.network.apply_fault(&LinkFault::Partition(vec![1]));
+        cluster.start_box(1).await;
+        assert_eq!(
+            request_model(&cluster.meshes[1], "house").await,
+            Response::NotCurrent
+        );
+        cluster.network.apply_fault(&LinkFault::Heal);
+        cluster
+            .wait_until([1], 120, |mesh| has_template_text(mesh, "new"))
+            .await;
+    });
+}
+
+#[test]
+fn command_without_a_read_quorum_signs_nothing() {
+    run_simulation(async {
+        let cluster = start_cluster(7).await;
+        cluster
+            .network
+            .apply_fault(&LinkFault::Partition(vec![4, 5, 6]));
+        let result = cluster.publish_template(4, "outdated").await;
+        assert!(
+            matches!(result, Err(ChangeError::NoQuorum(_))),
+            "{result:?}"
+        );
+        cluster.network.apply_fault(&LinkFault::Heal);
+        sleep_seconds(120).await;
+        assert!(
+            cluster
+                .meshes
+                .iter()
+                .all(|mesh| has_template_text(mesh, "old"))
+        );
+    });
+}
+
+#[test]
+fn recovery_replaces_a_lost_quorum_and_returning_members_follow() {
+    run_simulation(async {
+        let mut cluster = start_cluster(7).await;
+        cluster.kill_boxes(&[3, 4, 5, 6]);
+        cluster.publish_template(0, "new").await.unwrap_err();
+        cluster
+            .operator
+            .recover_quorum(&cluster.meshes[0])
+            .await
+            .unwrap();
+        assert_eq!(cluster.list_quorum_members(), [0, 1, 2]);
+        cluster.publish_template(0, "new").await.unwrap();
+        cluster.start_boxes(&[3, 4, 5, 6]).await;
+        cluster
+            .wait_until(3..7, 60, |mesh| has_template_text(mesh, "new"))
+            .await;
+        cluster.publish_template(6, "newer").await.unwrap();
+        assert_eq!(
+            cluster.meshes[6]
+                .log()
+                .get_active_sets()
+                .collect_members()
+                .len(),
+            7
+        );
+    });
+}
