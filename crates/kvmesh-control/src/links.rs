@@ -53,8 +53,6 @@ pub struct Link {
     pub failure_count: u32,
     /// Whether this box refused a request because it had not caught up.
     pub has_refused_request: bool,
-    /// Whether the peer retains superseded records. `None` until a sync has shown it.
-    pub retains_superseded: Option<bool>,
     pub pending_ids: BTreeSet<RecordId>,
     /// Records that were gossiped over other links, oldest first. The next push announces them.
     pub gossiped_ids: VecDeque<RecordId>,
@@ -72,7 +70,6 @@ impl Link {
             is_selected_by_peer: false,
             failure_count: 0,
             has_refused_request: false,
-            retains_superseded: None,
             pending_ids: BTreeSet::new(),
             gossiped_ids: VecDeque::new(),
             push_deadline: None,

@@ -89,14 +89,6 @@ pub enum Request {
     ListTemplates {
         cursor: Option<RecordKey>,
     },
-    /// The response has the bucket digests of the superseded records. Boxes before 0.5.0 do not respond.
-    CompareSuperseded,
-    /// Asks for the superseded records in the buckets of `bucket_mask`. The response is a
-    /// `Vec<Announcement>` in ID order. Boxes before 0.5.0 do not respond.
-    ListSuperseded {
-        bucket_mask: u128,
-        cursor: Option<RecordId>,
-    },
     Broadcast(BroadcastRequest),
 }
 
@@ -110,8 +102,7 @@ pub struct JoinResponse {
 #[derive(Serialize, Deserialize)]
 pub struct CompareResponse {
     pub observed_address: Option<SocketAddr>,
-    /// Empty if the digests are equal. One digest of all superseded records follows the buckets;
-    /// boxes before 0.5.0 neither send nor read it.
+    /// Empty if the digests are equal.
     pub bucket_digests: Vec<[u8; 8]>,
     pub log_summary: Summary,
 }
@@ -132,7 +123,6 @@ impl ListResponse {
     }
 }
 
-/// Boxes before 0.5.0 do not respond to any of these.
 #[derive(Serialize, Deserialize)]
 pub enum BroadcastRequest {
     /// The sender is in the tree of this epoch. There is no response.
@@ -145,26 +135,13 @@ pub enum BroadcastRequest {
     ReportBrokenTree(Epoch),
     /// Asks the batcher to broadcast records. The response is `()`.
     Submit(Submission),
-    /// Like [`Request::Confirm`], but the receiver withholds the record too, only briefly if its
-    /// batch is in flight already.
-    ConfirmWithheld {
-        announcement: Announcement,
-        is_in_flight: bool,
-    },
     /// Like `Chunk`, but the response is also `None` if the receiver lacks the dictionary.
-    /// Boxes before 0.6.0 do not respond to this and the next.
     DictionaryChunk(DictionaryId, Chunk),
-    /// Asks for the published template in `slot`. The response is an `Option<Announcement>`.
-    FindTemplate { slot: u128 },
 }
 
-/// Bytes that most boxes have already, with which a batch is compressed.
+/// Identifies the list of the members' IDs, with which a batch is compressed, by the start of its digest.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum DictionaryId {
-    Record(RecordId),
-    /// The members' IDs, by the start of their digest.
-    Members([u8; 8]),
-}
+pub struct DictionaryId(pub [u8; 8]);
 
 impl From<BroadcastRequest> for Request {
     fn from(request: BroadcastRequest) -> Self {

@@ -210,15 +210,7 @@ pub fn create_pushes(
     link_count: usize,
     record_set: &RecordSet,
 ) -> Vec<Push> {
-    let mut pending_ids = std::mem::take(&mut link.pending_ids);
-    // A peer before 0.5.0 would download and discard them. A sync offers them to any other.
-    if link.retains_superseded != Some(true) {
-        let superseded_ids =
-            pending_ids.extract_if(.., |id| record_set.superseded().get_by_id(id).is_some());
-        if superseded_ids.count() > 0 && link.retains_superseded.is_none() {
-            link.sync_deadline = Some(Instant::now());
-        }
-    }
+    let pending_ids = std::mem::take(&mut link.pending_ids);
     let mut records: Vec<&Arc<Record>> = pending_ids
         .iter()
         .filter_map(|id| record_set.get_by_id(id))

@@ -10,8 +10,6 @@ pub enum MeshError {
     InvalidRecord(#[from] RecordError),
     #[error("record refused: {0}")]
     Refused(#[from] InsertError),
-    #[error("invalid template: {0}")]
-    InvalidTemplate(String),
     #[error(
         "this box does not list the member {0}, so it has lost its records or has yet to sync; \
          use another box, or repeat the command once `kvmesh members` lists all boxes"
@@ -34,7 +32,7 @@ pub enum InsertError {
     #[error("the same or a newer version is stored")]
     Outdated,
     /// A record that is still in transit may change this.
-    #[error("the signer is not a member, or is not trusted for the topic")]
+    #[error("the signer is not a member")]
     Unauthorized,
     #[error("the signer's quota, or its share of the space for the topic, is full")]
     QuotaExceeded,

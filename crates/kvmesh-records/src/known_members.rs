@@ -15,8 +15,7 @@ use crate::view::MeshView;
 pub struct KnownMembers(BTreeMap<NodeId, PublicKey>);
 
 impl KnownMembers {
-    /// Adds the members of `view`, which has [`super::ViewScope::Members`], and drops those that it
-    /// shows to be revoked or excluded.
+    /// Adds the members of `view`, and drops those that it shows to be revoked or excluded.
     pub fn update(&mut self, view: &MeshView) {
         (self.0).retain(|id, invitation| view.records.is_admitted(id, invitation));
         let members = view.records.members().values();

@@ -1,4 +1,4 @@
-//! The signed records that every box stores: the member list, the operator's changes and the
+//! The signed records that every box stores: the member list, revocations, closures and the
 //! members' own. This crate verifies, merges and saves them. `kvmesh-net` replicates them.
 
 mod admission;
@@ -17,21 +17,17 @@ mod record_set;
 mod relabeling;
 mod seed_members;
 mod storage;
-mod superseded;
-mod template_history;
 mod topic;
 mod view;
 
 pub use admission::{Admission, MAX_BOXES_PER_OPEN_INVITATION, is_invitation_full};
 pub use buckets::{BUCKET_COUNT, compare_buckets, is_in_buckets};
 pub use closure::ClosureCandidates;
-pub use content::{
-    Content, Member, MemberRecord, MembershipBody, PublishedTemplate, TemplateRevision,
-};
+pub use content::{Content, Member, MemberRecord, MembershipBody};
 pub use credentials::{Certificate, Credentials, Invitation, MAX_LABEL_BYTES};
 pub use error::{InsertError, MeshError, RecordError};
 pub use known_members::KnownMembers;
-pub use operator::{Operator, TemplateEdit};
+pub use operator::Operator;
 pub use own_records::OwnRecords;
 pub use record::{
     Header, MAX_MEMBER_COUNT, MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, Record, RecordId, derive_slot,
@@ -39,7 +35,5 @@ pub use record::{
 pub use record_file::commit_record_file;
 pub use record_set::{REPLICA_COUNT, RecordSet};
 pub use storage::{Storage, format_segment_path};
-pub use superseded::HISTORY_LENGTH;
-pub use template_history::{HistoryError, Revision, RevisionId, TemplateHistory};
 pub use topic::{CONTEXT_SIZE_SLOT, MemberTopic, RecordKey, Topic, Urgency};
-pub use view::{MeshView, SignedChange, ViewScope, encode_view};
+pub use view::{MeshView, SignedChange, encode_view};

@@ -11,19 +11,14 @@ use kvmesh_core::identity::{KeyPair, PublicKey, Signature};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::content::{
-    Content, Member, MemberRecord, MembershipBody, PublishedTemplate, TemplateMetadata,
-};
+use crate::content::{Content, Member, MemberRecord, MembershipBody};
 use crate::error::RecordError;
-use crate::topic::{RecordKey, Topic, Urgency};
+use crate::topic::{MemberTopic, RecordKey, Topic, Urgency};
 
 pub const MAX_MEMBER_COUNT: usize = 4096;
 pub const MAX_TEMPLATE_BYTES: usize = 64 << 10;
 /// Above the largest body of any topic, with its header.
 pub const MAX_RECORD_BYTES: usize = 160 << 10;
-/// The version of a closure's copy for boxes before 0.5.0. It never supersedes their closures,
-/// which have version 1 and no other record.
-pub const COMPATIBILITY_CLOSURE_VERSION: u64 = 0;
 /// The version of a closure that comes with a revocation of each relabeled box that it expels.
 /// Those of releases up to 0.6.0 have none.
 pub(crate) const REVOKING_CLOSURE_VERSION: u64 = 2;
@@ -106,7 +101,7 @@ impl Record {
         if encoded != encode_fields(&fields) {
             return Err(RecordError("non-canonical encoding".into()));
         }
-        let (header, signature, body) = fields;
+        let (mut header, signature, body) = fields;
         header
             .key
             .signer
@@ -114,10 +109,15 @@ impl Record {
             .map_err(RecordError::from_cause)?;
         let encoded = Bytes::copy_from_slice(encoded);
         let body = encoded.slice(encoded.len() - body.len()..);
+        let content = decode_content(operator, &header, &body)?;
+        // All closures of an invitation are in effect. Releases before 0.5.0 gave them one slot.
+        if let Content::InvitationClosure(closure) = &content {
+            header.key.slot = derive_slot(closure);
+        }
         let record = Arc::new(Self {
             id: RecordId(*hash.0.first_chunk().expect("a digest has 32 bytes")),
             header,
-            content: decode_content(operator, &header, &body)?,
+            content,
             body,
             encoded,
             hash,
@@ -126,11 +126,6 @@ impl Record {
             .lock()
             .insert(hash, Arc::downgrade(&record));
         Ok(record)
-    }
-
-    /// Returns `None` for another topic. A removed template has no text and no staged text.
-    pub fn decode_template(&self) -> Option<PublishedTemplate> {
-        (self.header.key.topic == Topic::Template).then(|| decode(&self.body).ok())?
     }
 
     /// The ID breaks ties, so that all boxes choose the same of two concurrent changes.
@@ -169,13 +164,7 @@ fn decode_content(
     let content = match topic {
         Topic::Revocation => decode(body).map(Content::Revocation),
         Topic::InvitationClosure => decode(body).map(Content::InvitationClosure),
-        Topic::Template => decode(body).map(|template: PublishedTemplate| {
-            Content::Template(TemplateMetadata {
-                name: template.name,
-                text_digest: template.text.map(|text| Digest::compute(text.as_bytes())),
-            })
-        }),
-        Topic::TemplateHistory => decode(body).map(Content::TemplateHistory),
+        Topic::Template | Topic::TemplateHistory => Ok(Content::Obsolete),
         Topic::Membership => {
             let MembershipBody {
                 certificate,
@@ -206,6 +195,12 @@ fn decode_content(
                     limits.slot_count,
                     limits.body_bytes
                 )));
+            }
+            // The last slots of the advertisements had the residents' names.
+            let is_name = topic == MemberTopic::TemplateAdvertisement
+                && slot >= topic.get_slot_count().into();
+            if is_name || topic == MemberTopic::DigestList {
+                return Ok(Content::Obsolete);
             }
             Ok(Content::Member(MemberRecord {
                 topic,

@@ -1,5 +1,5 @@
-//! The latest authorized record of each key, and the retained superseded ones. Two boxes that have
-//! exchanged their records have the same digests, whatever the order of arrival.
+//! The latest authorized record of each key. Two boxes that have exchanged their records have
+//! the same digests, whatever the order of arrival.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
@@ -8,12 +8,10 @@ use std::sync::{Arc, OnceLock};
 use kvmesh_core::identity::{NodeId, PublicKey};
 
 use crate::buckets::{BUCKET_COUNT, get_bucket_index};
-use crate::content::{Content, Member, PublishedTemplate};
+use crate::content::{Content, Member};
 use crate::error::InsertError;
 use crate::quota::Quota;
 use crate::record::{MAX_MEMBER_COUNT, REVOKING_CLOSURE_VERSION, Record, RecordId, derive_slot};
-use crate::superseded::SupersededRecords;
-use crate::template_history::SeenRevisions;
 use crate::topic::{MemberTopic, RecordKey, Topic};
 
 /// The boxes that must have an operator change on flash before it is confirmed.
@@ -23,11 +21,6 @@ pub struct RecordSet {
     operator: PublicKey,
     records_by_key: BTreeMap<RecordKey, Arc<Record>>,
     records_by_id: BTreeMap<RecordId, Arc<Record>>,
-    superseded: SupersededRecords,
-    /// The latest revisions by slot, without removed templates.
-    templates: BTreeMap<u128, PublishedTemplate>,
-    /// The number of `templates` that trust each box.
-    trust_counts: BTreeMap<NodeId, usize>,
     /// For each closed invitation, the boxes that all its closures list, in ID order.
     admitted_boxes: BTreeMap<PublicKey, Vec<NodeId>>,
     /// The last membership record of each box that a closure has unlisted here. Boxes do not exchange these.
@@ -41,19 +34,12 @@ pub struct RecordSet {
     pub removed_bytes: u64,
 }
 
-fn may_be_retained(record: &Record) -> bool {
-    record.header.key.topic.retains_superseded()
-}
-
 impl RecordSet {
     pub fn new(operator: PublicKey) -> Self {
         Self {
             operator,
             records_by_key: BTreeMap::new(),
             records_by_id: BTreeMap::new(),
-            superseded: SupersededRecords::new(),
-            templates: BTreeMap::new(),
-            trust_counts: BTreeMap::new(),
             admitted_boxes: BTreeMap::new(),
             expelled_memberships: BTreeMap::new(),
             quotas: BTreeMap::new(),
@@ -68,11 +54,8 @@ impl RecordSet {
     /// `stored_records` are in key order, newest first, and may include outdated ones.
     pub fn from_stored(operator: PublicKey, stored_records: &[Arc<Record>]) -> Self {
         let mut records = Self::new(operator);
-        // The lists of seen revisions decide which revisions are retained.
-        let (histories, others): (Vec<_>, Vec<_>) = (stored_records.iter())
-            .partition(|record| record.header.key.topic == Topic::TemplateHistory);
         let mut unauthorized_key = None;
-        for record in histories.into_iter().chain(others) {
+        for record in stored_records {
             // An earlier certificate of an expelled box must not list it again.
             let key = Some(record.header.key);
             if key != unauthorized_key
@@ -88,13 +71,12 @@ impl RecordSet {
     /// Returns the records that are no longer stored: replaced, evicted or unauthorized.
     pub fn insert(&mut self, record: &Arc<Record>) -> Result<Vec<Arc<Record>>, InsertError> {
         let key = record.header.key;
-        if self.get_by_id(&record.id).is_some() {
-            return Err(InsertError::Outdated);
-        }
-        if let Some(latest) = self.get_by_key(&key).cloned()
-            && latest.is_newer_than(record)
+        if matches!(record.content, Content::Obsolete)
+            || self
+                .get_by_key(&key)
+                .is_some_and(|latest| !record.is_newer_than(latest))
         {
-            return self.insert_superseded(record, &latest);
+            return Err(InsertError::Outdated);
         }
         if !self.is_authorized(record) {
             return Err(InsertError::Unauthorized);
@@ -105,11 +87,6 @@ impl RecordSet {
             .iter()
             .filter_map(|key| self.remove(key))
             .collect();
-        if let Some(replaced) =
-            removed.pop_if(|last| last.header.key == key && may_be_retained(last))
-        {
-            removed.extend(self.retain_superseded(replaced, record));
-        }
         self.records_by_key.insert(key, record.clone());
         self.records_by_id.insert(record.id, record.clone());
         self.toggle_digest(record);
@@ -121,51 +98,7 @@ impl RecordSet {
         if key.topic.is_revocation_topic() {
             self.apply_revocation(record, &mut removed);
         }
-        if let Some(template) = record.decode_template() {
-            self.apply_template(key.slot, template, &mut removed);
-        }
-        if let Some(name) = SeenRevisions::get_template_name(record)
-            && let Some(latest) = self
-                .get_operator_record(Topic::Template, derive_slot(name))
-                .cloned()
-        {
-            removed.extend(self.evict_superseded(&latest));
-        }
         Ok(removed)
-    }
-
-    fn insert_superseded(
-        &mut self,
-        record: &Arc<Record>,
-        latest: &Record,
-    ) -> Result<Vec<Arc<Record>>, InsertError> {
-        let topic = record.header.key.topic;
-        if !may_be_retained(record) {
-            return Err(InsertError::Outdated);
-        }
-        let mut removed = self.retain_superseded(record.clone(), latest);
-        if removed.iter().any(|evicted| evicted.id == record.id) {
-            return Err(InsertError::Outdated);
-        }
-        if topic.is_revocation_topic() {
-            self.apply_revocation(record, &mut removed);
-        }
-        Ok(removed)
-    }
-
-    /// Returns the evicted records.
-    fn retain_superseded(&mut self, record: Arc<Record>, latest: &Record) -> Vec<Arc<Record>> {
-        self.superseded.insert(record);
-        self.evict_superseded(latest)
-    }
-
-    fn evict_superseded(&mut self, latest: &Record) -> Vec<Arc<Record>> {
-        let seen_revisions = SeenRevisions::load_for_record(self, latest);
-        let evicted = self.superseded.evict_records(latest, &seen_revisions);
-        for record in &evicted {
-            self.removed_bytes += record.encoded.len() as u64;
-        }
-        evicted
     }
 
     /// Removes the records of the boxes that a revocation or an invitation closure excludes.
@@ -176,39 +109,13 @@ impl RecordSet {
             self.admitted_boxes
                 .insert(closure.invitation, ids.into_iter().collect());
         }
-        // The copy of a closure for boxes before 0.5.0 may have arrived first.
+        // The copy of a closure that releases 0.5.0 to 0.7.0 signed may have arrived first.
         for membership in std::mem::take(&mut self.expelled_memberships).values() {
             self.record_expulsion(membership);
         }
         self.remove_unauthorized(Topic::Membership, removed);
         for topic in MemberTopic::ALL {
             self.remove_unauthorized(Topic::Member(topic), removed);
-        }
-    }
-
-    fn apply_template(
-        &mut self,
-        slot: u128,
-        template: PublishedTemplate,
-        removed: &mut Vec<Arc<Record>>,
-    ) {
-        let replaced = self.templates.remove(&slot);
-        if template.text.is_some() || template.staged_text.is_some() {
-            for id in &template.trusted_boxes {
-                *self.trust_counts.entry(*id).or_default() += 1;
-            }
-            self.templates.insert(slot, template);
-        }
-        for id in replaced.iter().flat_map(|template| &template.trusted_boxes) {
-            self.trust_counts.entry(*id).and_modify(|count| *count -= 1);
-        }
-        if self
-            .trust_counts
-            .extract_if(.., |_, count| *count == 0)
-            .count()
-            > 0
-        {
-            self.remove_unauthorized(Topic::Member(MemberTopic::DigestList), removed);
         }
     }
 
@@ -252,17 +159,7 @@ impl RecordSet {
     fn is_authorized(&self, record: &Record) -> bool {
         match &record.content {
             Content::Membership(member) => self.is_admitted(&member.id, &member.invitation),
-            Content::Member(record)
-                if record.topic == MemberTopic::TemplateAdvertisement
-                    && record.slot >= record.topic.get_slot_count() =>
-            {
-                false
-            }
-            Content::Member(record) => {
-                self.members.contains_key(&record.signer)
-                    && (record.topic != MemberTopic::DigestList
-                        || self.trust_counts.contains_key(&record.signer))
-            }
+            Content::Member(record) => self.members.contains_key(&record.signer),
             _ => true,
         }
     }
@@ -363,29 +260,6 @@ impl RecordSet {
         })
     }
 
-    /// Iterates over the superseded records of an operator's slot and its latest one, oldest first.
-    pub fn iter_operator_records(
-        &self,
-        topic: Topic,
-        slot: u128,
-    ) -> impl Iterator<Item = &Arc<Record>> {
-        let latest = self.get_operator_record(topic, slot).into_iter();
-        latest.flat_map(|latest| self.iter_versions(latest))
-    }
-
-    /// Iterates over the records that `latest` supersedes, oldest first, and then `latest`.
-    pub fn iter_versions<'a>(
-        &'a self,
-        latest: &'a Arc<Record>,
-    ) -> impl Iterator<Item = &'a Arc<Record>> {
-        let superseded = self.superseded.get_by_key(&latest.header.key);
-        superseded.iter().rev().chain([latest])
-    }
-
-    pub fn superseded(&self) -> &SupersededRecords {
-        &self.superseded
-    }
-
     pub fn get_membership_record(&self, signer: NodeId) -> Option<&Arc<Record>> {
         self.get_by_key(&RecordKey {
             topic: Topic::Membership,
@@ -398,16 +272,8 @@ impl RecordSet {
         self.records_by_key.get(key)
     }
 
-    /// Whether the record `id` is stored and in effect. All closures of an invitation are in effect.
-    pub fn is_in_effect(&self, id: &RecordId) -> bool {
-        self.records_by_id.contains_key(id)
-            || (self.superseded.get_by_id(id))
-                .is_some_and(|record| record.header.key.topic != Topic::Template)
-    }
-
-    /// Includes superseded records.
     pub fn get_by_id(&self, id: &RecordId) -> Option<&Arc<Record>> {
-        (self.records_by_id.get(id)).or_else(|| self.superseded.get_by_id(id))
+        self.records_by_id.get(id)
     }
 
     /// Iterates in key order over the latest records after `cursor`, or over all.
@@ -455,28 +321,6 @@ impl RecordSet {
             .map(|(_, record)| record)
     }
 
-    /// Skips removed templates.
-    pub fn iter_templates(&self) -> impl Iterator<Item = &PublishedTemplate> {
-        self.templates.values()
-    }
-
-    /// Returns `None` if the template `name` is removed or was never published.
-    pub fn get_template(&self, name: &str) -> Option<&PublishedTemplate> {
-        self.templates.get(&derive_slot(name))
-    }
-
-    pub fn get_template_version(&self, name: &str) -> u64 {
-        let record = self.get_operator_record(Topic::Template, derive_slot(name));
-        record.map_or(0, |record| record.header.version)
-    }
-
-    /// In name order.
-    pub fn get_templates(&self) -> Vec<PublishedTemplate> {
-        let mut templates: Vec<_> = self.iter_templates().cloned().collect();
-        templates.sort_by(|left, right| left.name.cmp(&right.name));
-        templates
-    }
-
     pub fn members(&self) -> &BTreeMap<NodeId, Arc<Member>> {
         &self.members
     }
@@ -504,7 +348,9 @@ impl RecordSet {
     pub fn compute_digest(&self) -> u64 {
         self.bucket_digests
             .iter()
-            .chain(self.superseded.bucket_digests())
             .fold(0, |digest, bucket| digest ^ bucket)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 pub enum Topic {
     Revocation,
     InvitationClosure,
+    /// Like the next, signed only by releases up to 0.7.0.
     Template,
     TemplateHistory,
     Membership,
@@ -17,11 +18,6 @@ pub enum Topic {
 impl Topic {
     pub fn is_operator_topic(self) -> bool {
         self < Self::Membership
-    }
-
-    /// Whether boxes retain [superseded records](crate::superseded) of this topic.
-    pub fn retains_superseded(self) -> bool {
-        matches!(self, Self::InvitationClosure | Self::Template)
     }
 
     /// Whether a record of this topic can end a box's membership.
@@ -82,8 +78,7 @@ impl RecordKey {
 /// The kinds of record that any member may sign. Each has a limit of slots per member and of size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum MemberTopic {
-    /// Signed and read only by releases before 0.5.0. A box stores the same ones as they do, from
-    /// trusted boxes only, because every sync in a mixed mesh would otherwise list the difference.
+    /// Signed only by releases before 0.5.0. No box stores it.
     DigestList,
     /// A marked template that several boxes have used. 24 slots of 64 KB, 128 KB in all. Releases
     /// up to 0.7.0 signed 8 further slots, which are only read for their names.

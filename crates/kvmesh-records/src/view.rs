@@ -5,60 +5,23 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_platform::Disk;
-use serde::{Deserialize, Serialize};
 
-use crate::content::{Content, Member, PublishedTemplate};
+use crate::content::{Content, Member};
 use crate::credentials::Credentials;
 use crate::error::{MeshError, RecordError};
-use crate::record::{Record, derive_slot};
+use crate::record::Record;
 use crate::record_set::RecordSet;
 use crate::storage::Storage;
-use crate::template_history::{RevisionId, SeenRevisions};
 use crate::topic::Topic;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ViewScope {
-    /// Members, revocations and closed invitations.
-    Members,
-    /// All templates, with their concurrent edits but no other history.
-    Templates,
-    /// The template of this name, with its history.
-    Template(String),
-}
-
-impl ViewScope {
-    fn contains(&self, record: &Record) -> bool {
-        match (self, &record.content) {
-            (
-                Self::Members,
-                Content::Membership(_) | Content::Revocation(_) | Content::InvitationClosure(_),
-            )
-            | (Self::Templates, Content::Template(_)) => true,
-            (Self::Template(name), Content::Template(template)) => *name == template.name,
-            (Self::Template(name), Content::TemplateHistory(revision)) => *name == revision.name,
-            (Self::Templates, _) => SeenRevisions::get_template_name(record).is_some(),
-            _ => false,
-        }
-    }
-}
-
-pub fn encode_view(box_id: NodeId, records: &RecordSet, scope: &ViewScope) -> Bytes {
+/// Encodes the members, revocations and closures of `records` for [`MeshView::decode`].
+pub fn encode_view(box_id: NodeId, records: &RecordSet) -> Bytes {
     let mut encoded = box_id.0.to_vec();
-    for latest in (records.iter_after(None)).filter(|record| scope.contains(record)) {
-        let seen_revisions = SeenRevisions::load_for_record(records, latest);
-        // Oldest first, because commands before 0.5.0 reject a record after a newer one.
-        for record in records.iter_versions(latest) {
-            if !matches!(scope, ViewScope::Templates)
-                || record.id == latest.id
-                || seen_revisions.is_unresolved(record)
-                || (records.iter_versions(latest)).any(|other| {
-                    other.id != record.id && other.header.version == record.header.version
-                })
-            {
-                encoded.extend_from_slice(&record.encoded);
-            }
-        }
+    for record in records
+        .iter_revocations(None)
+        .chain(records.iter_topic(Topic::Membership))
+    {
+        encoded.extend_from_slice(&record.encoded);
     }
     encoded.into()
 }
@@ -66,18 +29,9 @@ pub fn encode_view(box_id: NodeId, records: &RecordSet, scope: &ViewScope) -> By
 /// Records that the operator signed, for a box to confirm.
 pub struct SignedChange {
     pub encoded: Bytes,
-    /// The new version of the template, revocation or closure.
-    pub version: u64,
 }
 
 impl SignedChange {
-    /// Returns `None` unless it edits a template.
-    pub fn find_revision_id(&self, operator: &PublicKey) -> Option<RevisionId> {
-        let mut records = Record::verify_all(operator, &self.encoded).flatten();
-        let record = records.find(|record| record.header.key.topic == Topic::Template)?;
-        Some(RevisionId::new(record.header.version, &record))
-    }
-
     /// Whether it has a revocation or a closure.
     pub fn has_revocation(&self, operator: &PublicKey) -> bool {
         (Record::verify_all(operator, &self.encoded).flatten())
@@ -108,16 +62,6 @@ impl MeshView {
         })
     }
 
-    /// Joins the encoded views of several scopes of one box. Each starts with the box's key.
-    pub fn concatenate(views: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Vec<u8> {
-        let mut encoded = Vec::new();
-        for view in views {
-            let skipped_bytes = encoded.len().min(size_of::<PublicKey>());
-            encoded.extend(view.as_ref().iter().skip(skipped_bytes));
-        }
-        encoded
-    }
-
     /// Reads the records on the disk of a stopped box.
     pub async fn load(disk: &dyn Disk, credentials: &Credentials) -> Result<Self, MeshError> {
         let (_, stored_records) = Storage::load(disk, &credentials.operator).await?;
@@ -142,7 +86,6 @@ impl MeshView {
         (self.records.iter_revocations(None))
             .map(|record| SignedChange {
                 encoded: record.encoded.clone(),
-                version: record.header.version,
             })
             .collect()
     }
@@ -158,18 +101,6 @@ impl MeshView {
             .collect()
     }
 
-    /// Includes removed templates.
-    pub fn get_template_names(&self) -> Vec<String> {
-        let get_name = |record: &Arc<Record>| match &record.content {
-            Content::Template(template) => Some(template.name.clone()),
-            _ => None,
-        };
-        self.records
-            .iter_topic(Topic::Template)
-            .filter_map(get_name)
-            .collect()
-    }
-
     pub fn get_members(&self) -> Arc<[Arc<Member>]> {
         self.records.get_member_list()
     }
@@ -181,29 +112,5 @@ impl MeshView {
     /// Whether the box `id` is neither revoked nor left out of the closure of `invitation`.
     pub fn is_admitted(&self, id: &NodeId, invitation: &PublicKey) -> bool {
         self.records.is_admitted(id, invitation)
-    }
-
-    pub fn get_templates(&self) -> Vec<PublishedTemplate> {
-        self.records.get_templates()
-    }
-
-    pub fn get_template(&self, name: &str) -> Option<&PublishedTemplate> {
-        self.records.get_template(name)
-    }
-
-    /// Returns the version of the template `name`, even if it is removed, or 0 if there is none.
-    pub fn get_template_version(&self, name: &str) -> u64 {
-        self.records.get_template_version(name)
-    }
-
-    /// Returns the latest record of the template `name`. Submitting it confirms it again.
-    pub fn get_template_record(&self, name: &str) -> Option<SignedChange> {
-        let record = self
-            .records
-            .get_operator_record(Topic::Template, derive_slot(name))?;
-        Some(SignedChange {
-            encoded: record.encoded.clone(),
-            version: record.header.version,
-        })
     }
 }

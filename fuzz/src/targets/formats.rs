@@ -9,7 +9,7 @@ use kvmesh_core::identity::{KeyPair, PublicKey};
 use kvmesh_core::key::KeyHash;
 use kvmesh_lab::fuzz::Case;
 use kvmesh_lab::workload::parse_workload;
-use kvmesh_net::mesh::{KnownMembers, MeshView, TemplateEdit};
+use kvmesh_net::mesh::{KnownMembers, MeshView};
 use kvmesh_store::format::{FileName, decode_block_file, encode_block_file};
 use kvmesh_store::verify_block_file;
 
@@ -80,6 +80,7 @@ pub fn check_records(input: &[u8]) {
     let mut encoded = vec![0; 32];
     let mut input = Unstructured::new(input);
     while let Ok(record) = sign_record(&mut input, operator.key_pair()) {
+        let _ = kvmesh_log::legacy::derive_entries(&operator.public_key(), &record);
         encoded.extend(record);
     }
     let Ok(view) = MeshView::decode(operator.public_key(), &encoded) else {
@@ -91,17 +92,6 @@ pub fn check_records(input: &[u8]) {
         .check_quorum(&view)
         .expect("a view lists its own members");
     let _ = operator.sign_invitation_closure(&view, create_invitation().id());
-    for template in view.get_templates() {
-        kvmesh_net::mesh::TemplateHistory::new(&view, &template.name).list_earlier_texts();
-        if let Ok(change) = operator.sign_template_edit(
-            &view,
-            &template.name,
-            TemplateEdit::Publish("edit".into()),
-            0,
-        ) {
-            assert!(change.version > view.get_template_version(&template.name));
-        }
-    }
 }
 
 /// A record is its signer, topic, slot, version and urgency, and a chunk for its body.

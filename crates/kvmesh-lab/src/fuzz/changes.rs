@@ -11,7 +11,7 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_log::quorum::{QuorumSet, compute_write_size};
 use kvmesh_log::templates::{TemplateEdit, TemplateEntries, TemplateHistory};
 use kvmesh_log::{Entry, HISTORY_LENGTH, Key, NameHash, Register};
-use kvmesh_net::mesh::{Mesh, ViewScope};
+use kvmesh_net::mesh::Mesh;
 use kvmesh_net::operator::{self, ChangeTarget, Snapshot, fetch_snapshot, read_quorum};
 use tokio::time::{Instant, timeout};
 
@@ -372,7 +372,7 @@ fn get_first_record(records: &[u8]) -> Bytes {
 }
 
 pub fn has_member_record(mesh: &Mesh, record: &[u8]) -> bool {
-    contains_bytes(&mesh.export_view(&ViewScope::Members), record)
+    contains_bytes(&mesh.export_view(), record)
 }
 
 fn contains_bytes(content: &[u8], part: &[u8]) -> bool {

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use kvmesh_control::backoff::Backoff;
 use kvmesh_control::protocol::Request;
 use kvmesh_core::identity::NodeId;
-use kvmesh_records::{Record, ViewScope, encode_view};
+use kvmesh_records::{Record, encode_view};
 use tokio::time::{Instant, sleep};
 
 use super::calls::RetryPolicy;
@@ -54,14 +54,9 @@ impl Mesh {
         .map(str::to_owned)
     }
 
-    /// Encodes the records in `scope` for [`super::MeshView::decode`].
-    pub fn export_view(&self, scope: &ViewScope) -> Bytes {
-        encode_view(self.local_id(), &self.lock_state().records, scope)
-    }
-
-    /// Returns the version of the template `name`, even if it is removed, or 0 if there is none.
-    pub fn get_template_version(&self, name: &str) -> u64 {
-        self.lock_state().records.get_template_version(name)
+    /// Encodes the members, revocations and closures for [`super::MeshView::decode`].
+    pub fn export_view(&self) -> Bytes {
+        encode_view(self.local_id(), &self.lock_state().records)
     }
 
     pub(super) async fn wait_until_saved(
@@ -73,19 +68,11 @@ impl Mesh {
         let policy = RetryPolicy::QUORUM;
         let mut poll_count = 0;
         for record in records {
-            let request = self
-                .lock_state()
-                .broadcast
-                .create_withheld_confirmation(record);
-            let request = match request {
-                Some(request) => request.into(),
-                _ => Request::Confirm(record.as_ref().into()),
-            };
+            // Another record of the same key, such as a closure of an earlier release, has the same effect.
+            let announcement =
+                (&**self.lock_state().records.get_by_key(&record.header.key)?).into();
+            let request = Request::Confirm(announcement);
             while !self.call_peer::<bool>(peer, &request, policy).await? {
-                // No box retains a closure's superseded copy, whose other record has the same list.
-                if self.lock_state().records.get_by_id(&record.id).is_none() {
-                    break;
-                }
                 if Instant::now() > deadline {
                     return None;
                 }

@@ -15,13 +15,14 @@ use super::handle::Mesh;
 use super::state::State;
 
 impl State {
-    /// Covers the confirmed records, their earlier versions and the member list.
+    /// Covers the confirmed records and the member list.
     pub(super) fn compute_extended_digest(&self) -> u64 {
         let records = &self.records;
-        records.iter_topic(Topic::Membership).fold(
-            records.compute_confirmed_digest() ^ records.superseded().compute_digest(),
-            |digest, record| digest ^ u64::from_le_bytes(record.id.0),
-        )
+        records
+            .iter_topic(Topic::Membership)
+            .fold(records.compute_confirmed_digest(), |digest, record| {
+                digest ^ u64::from_le_bytes(record.id.0)
+            })
     }
 
     /// The confirmed records after `cursor` that a request depends on, with the membership records
@@ -38,7 +39,6 @@ impl State {
             let key = record.header.key;
             match key.topic {
                 Topic::Membership => signers.contains(&key.signer),
-                Topic::TemplateHistory => false,
                 _ => key.requires_confirmation(),
             }
         })

@@ -21,7 +21,6 @@ mod revocations;
 mod server;
 mod start;
 mod state;
-mod superseded_sync;
 mod sync;
 mod template_wait;
 #[cfg(test)]
@@ -31,11 +30,9 @@ pub use crate::operator::{ChangeError, Operator};
 pub use handle::Mesh;
 pub use kvmesh_log::templates::PublishedTemplate;
 pub use kvmesh_records::{
-    Credentials, HISTORY_LENGTH, HistoryError, InsertError, Invitation, KnownMembers,
-    MAX_BOXES_PER_OPEN_INVITATION, MAX_LABEL_BYTES, MAX_MEMBER_COUNT, MAX_RECORD_BYTES,
-    MAX_TEMPLATE_BYTES, Member, MemberRecord, MemberTopic, MeshError, MeshView, REPLICA_COUNT,
-    RecordError, Revision, RevisionId, SignedChange, TemplateEdit, TemplateHistory,
-    TemplateRevision, Urgency, ViewScope,
+    Credentials, InsertError, Invitation, KnownMembers, MAX_BOXES_PER_OPEN_INVITATION,
+    MAX_LABEL_BYTES, MAX_MEMBER_COUNT, MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, Member, MemberRecord,
+    MemberTopic, MeshError, MeshView, REPLICA_COUNT, RecordError, SignedChange, Urgency,
 };
 pub use state::{MeshChange, MeshConfig};
 pub use template_wait::TextTimeout;

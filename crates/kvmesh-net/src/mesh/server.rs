@@ -65,11 +65,9 @@ impl Mesh {
         };
         !state.may_serve_records(&peer)
             && match request {
-                Request::Compare { .. }
-                | Request::List { .. }
-                | Request::CompareSuperseded
-                | Request::ListSuperseded { .. }
-                | Request::ListTemplates { .. } => true,
+                Request::Compare { .. } | Request::List { .. } | Request::ListTemplates { .. } => {
+                    true
+                }
                 Request::Pull { ids, .. } => {
                     !(ids.iter().filter_map(|id| state.records.get_by_id(id))).all(is_public)
                 }
@@ -131,7 +129,6 @@ impl Mesh {
                 let mut bucket_digests = Vec::new();
                 if digest != state.records.compute_digest() {
                     bucket_digests.extend(state.records.bucket_digests().map(u64::to_le_bytes));
-                    bucket_digests.push(state.records.superseded().compute_digest().to_le_bytes());
                 }
                 state.reconcile(if bucket_digests.is_empty() {
                     Message::Acknowledged(peer)
@@ -155,19 +152,6 @@ impl Mesh {
                     .filter(|record| is_in_buckets(record.id, bucket_mask))
                     .filter(|record| !state.broadcast.is_withheld(&record.id));
                 encode_message(&ListResponse::create_page(records))
-            }
-            Request::CompareSuperseded => {
-                let digests = *self.lock_state().records.superseded().bucket_digests();
-                encode_message(&digests.map(u64::to_le_bytes).as_slice())
-            }
-            Request::ListSuperseded {
-                bucket_mask,
-                cursor,
-            } => {
-                let state = self.lock_state();
-                let records = (state.records.superseded().iter_buckets(bucket_mask, cursor))
-                    .filter(|record| !state.broadcast.is_withheld(&record.id));
-                encode_message(&ListResponse::create_page(records).announcements)
             }
             Request::ListRevocations { digest, cursor } => {
                 encode_message(&self.lock_state().list_revocations(&peer, digest, cursor))
@@ -202,7 +186,7 @@ impl Mesh {
     pub(super) fn confirm_record(&self, peer: NodeId, announcement: Announcement) -> bool {
         self.receive_urgent_announcements(peer, &[announcement]);
         let state = self.lock_state();
-        state.records.is_in_effect(&announcement.id)
+        state.records.get_by_id(&announcement.id).is_some()
             && !state.unsaved_ids.contains(&announcement.id)
     }
 

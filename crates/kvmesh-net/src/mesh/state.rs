@@ -253,18 +253,14 @@ impl State {
         if let Some(urgency) = (self.broadcast).register_record(record, &removed_records) {
             let (is_update, member_count) =
                 (!removed_records.is_empty(), self.records.members().len());
-            if record.header.key.topic == Topic::Template && self.broadcast.is_in_series() {
-                self.delay_template_pushes(record.id, holders);
-            } else {
-                (self.link_table).schedule_push(
-                    record,
-                    urgency,
-                    holders,
-                    is_update,
-                    member_count,
-                    &mut self.rng,
-                );
-            }
+            self.link_table.schedule_push(
+                record,
+                urgency,
+                holders,
+                is_update,
+                member_count,
+                &mut self.rng,
+            );
         }
         self.driver_wakeup.notify_one();
         match &record.content {
@@ -281,10 +277,7 @@ impl State {
                 self.notify_subscribers(MeshChange::Member(member.id));
             }
             Content::Member(record) => self.notify_subscribers(MeshChange::Record(record.clone())),
-            Content::Template(_) => {
-                self.notify_subscribers(MeshChange::PublishedTemplates);
-            }
-            Content::TemplateHistory(_) => {}
+            Content::Obsolete => {}
             Content::Revocation(_) | Content::InvitationClosure(_) => {
                 let mut expels_box = record.header.key.topic == Topic::Revocation
                     || (removed_records.iter())

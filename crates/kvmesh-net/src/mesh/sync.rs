@@ -6,7 +6,7 @@ use std::time::Duration;
 use kvmesh_control::protocol::{CompareResponse, ListResponse, Request};
 use kvmesh_control::reconcile::Message;
 use kvmesh_core::identity::NodeId;
-use kvmesh_records::{BUCKET_COUNT, RecordId, RecordKey, compare_buckets, is_in_buckets};
+use kvmesh_records::{RecordId, RecordKey, compare_buckets, is_in_buckets};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::calls::RetryPolicy;
@@ -39,11 +39,7 @@ impl Mesh {
         let lock_timeout = SYNC_LOCK_TIMEOUT * u32::from(!policy.is_urgent);
         let _guard = timeout(lock_timeout, self.inner.sync_lock.lock()).await;
         self.exchange_latest_records(peer, &digests, policy.is_urgent)
-            .await?;
-        match digests.get(BUCKET_COUNT) {
-            Some(digest) => self.exchange_superseded_records(peer, *digest).await,
-            None => Some(()),
-        }
+            .await
     }
 
     /// A distant peer attaches to one of its own neighbors.
@@ -155,15 +151,7 @@ impl Mesh {
         state.record_response(peer);
         if response.bucket_digests.is_empty() {
             state.reconcile(Message::Acknowledged(peer));
-        } else if let Some(link) = state.link_table.links.get_mut(&peer) {
-            link.retains_superseded = Some(response.bucket_digests.len() > BUCKET_COUNT);
         }
-        let mut digests = response.bucket_digests;
-        // The total digest of a peer before 0.5.0 omits the superseded records.
-        if digests == state.records.bucket_digests().map(u64::to_le_bytes) {
-            state.reconcile(Message::Acknowledged(peer));
-            digests.clear();
-        }
-        Some(digests)
+        Some(response.bucket_digests)
     }
 }

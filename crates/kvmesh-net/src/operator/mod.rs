@@ -138,15 +138,3 @@ impl Operator {
         Ok(signed.map_err(ChangeError::create_refusal)?.change)
     }
 }
-
-impl Operator {
-    pub async fn get_view(
-        &self,
-        mesh: &crate::mesh::Mesh,
-        scope: &kvmesh_records::ViewScope,
-    ) -> Result<MeshView, ChangeError> {
-        mesh.catch_up().await?;
-        MeshView::decode(self.public_key(), &mesh.export_view(scope))
-            .map_err(ChangeError::create_failure)
-    }
-}

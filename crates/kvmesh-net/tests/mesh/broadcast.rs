@@ -7,14 +7,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use kvmesh_core::identity::NodeId;
-use kvmesh_net::mesh::{MemberTopic, Mesh, MeshView, TemplateHistory, Urgency};
+use kvmesh_log::templates::sign_name_removal;
+use kvmesh_net::mesh::{MemberTopic, Mesh, Urgency};
 use kvmesh_net::transport::{PeerDirectory, Service, Transport};
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::cluster::{Cluster, create_key_pair, has_template_text, sleep_seconds};
+use crate::cluster::{
+    Cluster, create_key_pair, get_template_version, has_previous_text, has_template_text,
+    sleep_seconds,
+};
 use crate::requests::request_model;
 use crate::scale::set_nearest_peers;
 
@@ -286,14 +290,6 @@ fn advertisements_of_higher_priority_do_not_starve_a_publication() {
     });
 }
 
-/// Whether a rollback of the template `house` on `mesh` would restore `expected_text`.
-fn has_previous_text(mesh: &Mesh, expected_text: &str) -> bool {
-    let views = TemplateHistory::get_scopes("house").map(|scope| mesh.export_view(&scope));
-    let view = MeshView::decode(mesh.operator_key(), &MeshView::concatenate(views));
-    (TemplateHistory::new(&view.unwrap(), "house").find_previous_text())
-        .is_ok_and(|text| &*text == expected_text)
-}
-
 #[test]
 fn edit_releases_the_withheld_revision_that_it_supersedes() {
     run_simulation(async {
@@ -301,7 +297,7 @@ fn edit_releases_the_withheld_revision_that_it_supersedes() {
         saturate_batcher(&cluster).await;
         cluster.publish_template(0, "first").await.unwrap();
         cluster.publish_template(0, "second").await.unwrap();
-        let has_revisions = |mesh: &Mesh| has_previous_text(mesh, "first");
+        let has_revisions = |mesh: &Mesh| has_previous_text(mesh, "house", "first");
         let delay = (cluster.wait_until(0..BOX_COUNT, 60, has_revisions)).await;
         println!("both revisions after {delay:.1?}");
     });
@@ -357,7 +353,7 @@ fn edits_do_not_wait_for_an_exhausted_budget() {
         for version in 1..=9 {
             (cluster.publish_template(0, &version.to_string()).await).unwrap();
         }
-        let has_edits = |mesh: &Mesh| has_previous_text(mesh, "8");
+        let has_edits = |mesh: &Mesh| has_previous_text(mesh, "house", "8");
         let delay = cluster.wait_until(0..BOX_COUNT, 60, has_edits).await;
         println!("all edits after {delay:.1?}");
     });
@@ -462,9 +458,15 @@ fn removal_of_a_name_does_not_wait_behind_a_burst() {
     run_simulation(async {
         let cluster = start_cluster_with_paced_publications().await;
         saturate_batcher(&cluster).await;
-        let removal = (cluster.operator.sign_named_template_removal("soup:0")).unwrap();
-        (cluster.meshes[0].submit_change(&removal.encoded).await).unwrap();
-        let has_removal = |mesh: &Mesh| mesh.get_template_version("soup:0") == 1;
+        let removal = sign_name_removal(cluster.operator.key_pair(), "soup:0")
+            .unwrap()
+            .into();
+        cluster
+            .operator
+            .submit_change(&cluster.meshes[0], &removal, None)
+            .await
+            .unwrap();
+        let has_removal = |mesh: &Mesh| get_template_version(mesh, "soup:0") == 1;
         cluster.wait_until(0..BOX_COUNT, 5, has_removal).await;
     });
 }

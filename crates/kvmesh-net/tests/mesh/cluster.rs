@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::{KeyPair, NodeId};
+use kvmesh_log::templates::{TemplateEntries, TemplateHistory};
+use kvmesh_log::{BlobRef, NameHash, TextBlob};
 use kvmesh_net::mesh::{
-    ChangeError, Credentials, Invitation, Mesh, MeshConfig, MeshView, Operator, ViewScope,
+    ChangeError, Credentials, Invitation, Mesh, MeshConfig, MeshView, Operator,
 };
 use kvmesh_platform::Platform;
 use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address, run_simulation};
@@ -193,8 +195,38 @@ pub fn has_template_text(mesh: &Mesh, expected_text: &str) -> bool {
         .any(|template| template.text.as_deref() == Some(expected_text))
 }
 
+/// Returns the version of the template `name`, even if it is removed, or 0 if there is none.
+pub fn get_template_version(mesh: &Mesh, name: &str) -> u64 {
+    mesh.log()
+        .read(|register| TemplateEntries::new(register, NameHash::compute(name)).version)
+}
+
+/// Returns the versions and texts of the template `name` that a rollback on `mesh` could restore,
+/// newest first.
+pub fn list_earlier_texts(mesh: &Mesh, name: &str) -> Vec<(u64, BlobRef)> {
+    let mut texts: Vec<_> = mesh.log().read(|register| {
+        let texts = TemplateHistory::new(register, NameHash::compute(name)).list_earlier_texts();
+        texts
+            .into_iter()
+            .map(|(version, entry)| (version, entry.blob().unwrap()))
+            .collect()
+    });
+    texts.retain(|(_, blob)| mesh.log().has_blob(blob));
+    texts
+}
+
+pub fn has_previous_text(mesh: &Mesh, name: &str, expected_text: &str) -> bool {
+    let expected = TextBlob {
+        name: name.into(),
+        text: expected_text.into(),
+    };
+    list_earlier_texts(mesh, name)
+        .first()
+        .is_some_and(|(_, blob)| *blob == expected.compute_ref())
+}
+
 pub fn has_revocation(mesh: &Mesh) -> bool {
-    let encoded = mesh.export_view(&ViewScope::Members);
+    let encoded = mesh.export_view();
     let view = MeshView::decode(mesh.operator_key(), &encoded).unwrap();
     !view.get_revoked_boxes().is_empty()
 }

@@ -4,7 +4,7 @@ mod relabeling;
 
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 
-use crate::cluster::{Cluster, sleep_seconds};
+use crate::cluster::{Cluster, get_template_version, sleep_seconds};
 use crate::scale::set_nearest_peers;
 
 #[test]
@@ -25,7 +25,7 @@ fn catch_up_sees_an_edit_that_was_just_confirmed_far_away() {
             cluster.publish_template(0, &text).await.unwrap();
             let reader = &cluster.meshes[BOX_COUNT - version];
             reader.catch_up().await.unwrap();
-            assert_eq!(reader.get_template_version("house"), version as u64);
+            assert_eq!(get_template_version(reader, "house"), version as u64);
         }
     });
 }

@@ -8,7 +8,9 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kvmesh_net::mesh::{Mesh, MeshView, TemplateEdit, ViewScope};
+use kvmesh_log::templates::TemplateEdit;
+use kvmesh_net::mesh::Mesh;
+use kvmesh_net::operator::fetch_snapshot;
 use kvmesh_platform::Socket;
 use kvmesh_sim::{LinkConfig, LinkFault, get_node_address, run_simulation};
 use tokio::time::{Instant, sleep};
@@ -370,11 +372,13 @@ fn box_that_missed_a_revocation_gets_it_before_a_later_template() {
             .apply_fault(&LinkFault::Partition(vec![4, REVOKED]));
         cluster.revoke_box(0, REVOKED).await;
         cluster.network.apply_fault(&LinkFault::Heal);
-        let (mesh, scope) = (&cluster.meshes[0], ViewScope::Template("house".into()));
-        let view = MeshView::decode(mesh.operator_key(), &mesh.export_view(&scope)).unwrap();
-        let edit = TemplateEdit::Publish("new".into());
-        let change = (cluster.operator).sign_template_edit(&view, "house", edit, 0);
-        mesh.submit_change(&change.unwrap().encoded).await.unwrap();
+        let (operator, mesh) = (&cluster.operator, &cluster.meshes[0]);
+        let snapshot = fetch_snapshot(mesh).await.unwrap();
+        let change = operator.sign_edit(&snapshot, "house", TemplateEdit::Publish("new".into()));
+        operator
+            .submit_change(mesh, &change.unwrap(), None)
+            .await
+            .unwrap();
         sleep_seconds(60).await;
         assert!(has_new_text(&cluster.meshes[4]));
         assert!(!has_new_text(&cluster.meshes[REVOKED]));

@@ -1,6 +1,6 @@
 //! The box with the join address loses its member list.
 
-use kvmesh_net::mesh::{ChangeError, KnownMembers, MeshError, MeshView, ViewScope};
+use kvmesh_net::mesh::{ChangeError, KnownMembers, MeshError, MeshView};
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 
 use crate::cluster::{Cluster, sleep_seconds};
@@ -16,7 +16,7 @@ async fn isolate_first_box(cluster: &mut Cluster, prefix: &str) {
 }
 
 fn get_member_view(cluster: &Cluster, index: usize) -> MeshView {
-    let encoded = cluster.meshes[index].export_view(&ViewScope::Members);
+    let encoded = cluster.meshes[index].export_view();
     MeshView::decode(cluster.operator.public_key(), &encoded).unwrap()
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use kvmesh_core::identity::NodeId;
-use kvmesh_net::mesh::{MemberTopic, Mesh, Urgency, ViewScope};
+use kvmesh_net::mesh::{MemberTopic, Mesh, Urgency};
 use kvmesh_sim::{LinkConfig, run_simulation};
 
 use crate::cluster::{Cluster, has_template_text, sleep_seconds};
@@ -194,7 +194,7 @@ async fn measure_closure(box_count: usize, has_neighbors: bool) -> usize {
     sleep_seconds(120).await;
     let packet_count = cluster.take_packet_count() as usize;
     println!("{box_count} boxes, has_neighbors is {has_neighbors}: {packet_count} packets");
-    let count_view_bytes = |mesh: &Mesh| mesh.export_view(&ViewScope::Members).len();
+    let count_view_bytes = |mesh: &Mesh| mesh.export_view().len();
     let expected_bytes = count_view_bytes(&cluster.meshes[0]);
     assert!((cluster.meshes.iter()).all(|mesh| count_view_bytes(mesh) == expected_bytes));
     packet_count / box_count

@@ -20,9 +20,8 @@ use kvmesh_engine::{
     EncodedPrompt, Engine, EngineError, EngineProfile, GeneratedToken, Message, Model, Prompt,
     PromptError, Role, Sampling, Snapshot, StateCopy, Tokenizer,
 };
-use kvmesh_net::mesh::{
-    Credentials, MemberTopic, Mesh, MeshConfig, Operator, TemplateEdit, Urgency, ViewScope,
-};
+use kvmesh_log::templates::TemplateEdit;
+use kvmesh_net::mesh::{Credentials, MemberTopic, Mesh, MeshConfig, Operator, Urgency};
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{CompletionEvent, CompletionRequest, Node, NodeConfig, Policy, TokenSources};
 use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address};
@@ -324,15 +323,11 @@ impl TestMesh {
     }
 
     pub async fn stage_template(&self, name: &str, text: &str) {
-        let (operator, mesh) = (create_operator(), self.get_mesh(0));
-        let view = operator
-            .get_view(mesh, &ViewScope::Template(name.into()))
+        let edit = TemplateEdit::Stage(text.into());
+        create_operator()
+            .edit_template(self.get_mesh(0), name, edit)
             .await
             .unwrap();
-        let change = operator
-            .sign_template_edit(&view, name, TemplateEdit::Stage(text.into()), 0)
-            .unwrap();
-        mesh.submit_change(&change.encoded).await.unwrap();
     }
 
     pub async fn ask_unchecked(&self, index: usize, request: CompletionRequest) -> Answer {

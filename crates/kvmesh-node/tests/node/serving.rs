@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use kvmesh_core::trace::Event;
-use kvmesh_net::mesh::{TemplateEdit, ViewScope};
 use kvmesh_node::{CompletionRequest, Policy};
 use kvmesh_sim::{LinkFault, run_simulation};
 
@@ -66,20 +65,7 @@ fn activated_text_is_served() {
         mesh.publish_template("house", "the previous text").await;
         mesh.stage_template("house", &text).await;
         sleep_seconds(120).await;
-        let operator = create_operator();
-        let view = operator
-            .get_view(mesh.get_mesh(0), &ViewScope::Template("house".into()))
-            .await;
-        let change = operator.sign_template_edit(
-            &view.unwrap(),
-            "house",
-            TemplateEdit::Publish(text.as_str().into()),
-            0,
-        );
-        mesh.get_mesh(0)
-            .submit_change(&change.unwrap().encoded)
-            .await
-            .unwrap();
+        mesh.publish_template("house", &text).await;
         sleep_seconds(5).await;
         assert_served(&mut mesh, 2, create_request(&text, 0)).await;
     });

@@ -6,7 +6,7 @@ use kvmesh_core::attestation::Provenance;
 use kvmesh_core::block::{BlockHeader, VerifiedBlock};
 use kvmesh_core::codec::encode;
 use kvmesh_core::identity::KeyPair;
-use kvmesh_net::mesh::{TemplateEdit, ViewScope};
+use kvmesh_log::templates::TemplateEdit;
 use kvmesh_node::{CompletionRequest, Policy, TEMPLATE_DIRECTORY};
 use kvmesh_platform::{Disk, commit_file};
 use kvmesh_sim::run_simulation;
@@ -60,13 +60,10 @@ async fn downgrade_files(mesh: &mut TestMesh, index: usize, format: LegacyFormat
 }
 
 async fn edit_house_template(mesh: &TestMesh, index: usize, edit: TemplateEdit) {
-    let (operator, mesh) = (create_operator(), mesh.get_mesh(index));
-    let view = operator
-        .get_view(mesh, &ViewScope::Templates)
+    create_operator()
+        .edit_template(mesh.get_mesh(index), "house", edit)
         .await
         .unwrap();
-    let change = operator.sign_template_edit(&view, "house", edit, 0);
-    mesh.submit_change(&change.unwrap().encoded).await.unwrap();
 }
 
 async fn start_with_revoked_publisher(text: &str, request: &CompletionRequest) -> TestMesh {

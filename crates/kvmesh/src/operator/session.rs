@@ -276,7 +276,6 @@ impl OperatorSession {
         let mut revocations = self.members_view.list_revocation_records();
         revocations.extend((!change.records.is_empty()).then(|| SignedChange {
             encoded: change.records.into(),
-            version: 1,
         }));
         revocations.retain(|change| change.has_revocation(&self.operator.public_key()));
         if !revocations.is_empty() {

@@ -2,12 +2,13 @@
 
 use kvmesh_core::codec::{encode, encode_versioned};
 use kvmesh_core::digest::{Digest, Fingerprint};
-use kvmesh_net::mesh::{Mesh, MeshView, TemplateEdit};
+use kvmesh_log::templates::TemplateEdit;
+use kvmesh_net::mesh::Mesh;
 use kvmesh_net::transport::Service;
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::building_view::start_member_beside;
-use crate::harness::{TestBox, create_operator, wait_until};
+use crate::harness::{TestBox, wait_until};
 
 const TEMPLATE_COUNT: usize = 140;
 const UNPAGED_TEMPLATE_COUNT: usize = 128;
@@ -18,17 +19,11 @@ fn create_name(index: usize) -> String {
 
 fn start_box_with_library() -> TestBox {
     let test_box = TestBox::start_member("1A", None);
-    let request = json!({"scope": {"template": "absent"}, "requires_catch_up": false});
-    let response = test_box
-        .post_json("/admin/mesh/view", &request)
-        .parse_json();
-    let encoded = hex::decode(response["view_hex"].as_str().unwrap()).unwrap();
-    let operator = create_operator();
-    let view = MeshView::decode(operator.public_key(), &encoded).unwrap();
     for name in (0..TEMPLATE_COUNT).map(create_name) {
         let edit = TemplateEdit::Publish(format!("{name} has these few rules").into());
-        let change = operator.sign_template_edit(&view, &name, edit, 0).unwrap();
-        assert_eq!(test_box.submit_change(&change, Value::Null).status, 200);
+        test_box
+            .submit_change(&test_box.sign_edit(&name, edit).0, None)
+            .unwrap();
     }
     test_box
 }

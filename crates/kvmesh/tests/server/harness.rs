@@ -4,14 +4,19 @@ use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
 use std::process::{Child, Command, Output, Stdio};
 
+use futures::executor::block_on;
 use kvmesh::config::{Config, StandInSettings};
+use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::key::BlockId;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::stand_in::{self, StandInConfig};
 use kvmesh_engine::{Message, Prompt, Role, generate_uncached};
-use kvmesh_net::mesh::{Credentials, Invitation, MeshView, Operator, SignedChange, TemplateEdit};
+use kvmesh_log::Change;
+use kvmesh_log::templates::{EditBase, TemplateEdit};
+use kvmesh_net::mesh::{Credentials, Invitation, Operator};
+use kvmesh_net::operator::{self, ChangeError, ChangeTarget, fetch_snapshot};
 use kvmesh_platform::os::{OsDisk, TraceRecord};
 use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::process::{Pid, Signal, kill_process};
@@ -202,21 +207,20 @@ impl TestBox {
         assert!(!process.wait().unwrap().success());
     }
 
-    pub fn submit_change(&self, change: &SignedChange, base: Value) -> Response {
-        let request = json!({"records_hex": hex::encode(&change.encoded), "base": base});
-        self.post_json("/admin/mesh/changes", &request)
+    /// Submits `change` as a command does, but without a read of the quorum.
+    pub fn submit_change(
+        &self,
+        change: &Change,
+        base: Option<EditBase>,
+    ) -> Result<(), ChangeError> {
+        block_on(create_operator().submit_change(self, change, base)).map(drop)
     }
 
-    /// Signs `edit` for the box's version of "house".
-    pub fn sign_edit(&self, edit: TemplateEdit) -> SignedChange {
-        let request = json!({"scope": {"template": "house"}, "requires_catch_up": false});
-        let response = self.post_json("/admin/mesh/view", &request).parse_json();
-        let encoded = hex::decode(response["view_hex"].as_str().unwrap()).unwrap();
-        let operator = create_operator();
-        let view = MeshView::decode(operator.public_key(), &encoded).unwrap();
-        operator
-            .sign_template_edit(&view, "house", edit, 0)
-            .unwrap()
+    /// Signs `edit` for the box's version of the template `name`.
+    pub fn sign_edit(&self, name: &str, edit: TemplateEdit) -> (Change, EditBase) {
+        let snapshot = block_on(fetch_snapshot(self)).unwrap();
+        let change = create_operator().sign_edit(&snapshot, name, edit).unwrap();
+        (change, EditBase::new(&snapshot.register, name))
     }
 
     pub fn write_file(&self, name: &str, content: &str) -> String {
@@ -446,6 +450,17 @@ impl TestBox {
             .flatten()
             .map(|entry| entry.unwrap().path())
             .collect()
+    }
+}
+
+impl ChangeTarget for TestBox {
+    async fn send_request(
+        &self,
+        request: operator::Request,
+    ) -> Result<operator::Response, ChangeError> {
+        let request = json!({"message_hex": hex::encode(encode(&request))});
+        let response = self.post_json("/admin/mesh/command", &request).parse_json();
+        decode(&hex::decode(response["message_hex"].as_str().unwrap()).unwrap()).unwrap()
     }
 }
 

@@ -1,6 +1,7 @@
 //! Operator commands that would have no effect, or an unintended one.
 
-use kvmesh_net::mesh::{HISTORY_LENGTH, MAX_TEMPLATE_BYTES};
+use kvmesh_log::HISTORY_LENGTH;
+use kvmesh_net::mesh::MAX_TEMPLATE_BYTES;
 use serde_json::json;
 
 use crate::harness::{SAVE_MESSAGE, TestBox, wait_until};
@@ -92,7 +93,7 @@ fn redundant_publication_and_removal_create_no_version() {
 fn redundant_publication_accepts_a_full_history_of_the_largest_texts() {
     let test_box = TestBox::start_member("1A", None);
     let key_option = test_box.write_operator_key();
-    let last_index = usize::from(HISTORY_LENGTH);
+    let last_index = HISTORY_LENGTH;
     for index in (0..=last_index).chain([last_index]) {
         let text = index.to_string().repeat(MAX_TEMPLATE_BYTES);
         assert_eq!(

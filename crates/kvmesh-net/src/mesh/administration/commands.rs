@@ -8,7 +8,7 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_log::quorum::{ActiveSets, Goal, MAX_SET_SIZE, MIN_COPY_COUNT, NoQuorum, QuorumSet};
 use kvmesh_log::templates::EditBase;
 use kvmesh_log::{Change, EntryId, SetPhase};
-use kvmesh_records::{InsertError, Record, ViewScope};
+use kvmesh_records::{InsertError, Record};
 use tokio::time::{Instant, timeout};
 
 use crate::log::{PeerState, QUORUM_TIMEOUT, QuorumOptions};
@@ -111,7 +111,7 @@ impl Mesh {
         missing_blobs.retain(|blob| !self.log().has_blob(blob));
         Response::Snapshot {
             operator: self.operator_key(),
-            members_view: self.export_view(&ViewScope::Members),
+            members_view: self.export_view(),
             entries,
             missing_blobs,
         }

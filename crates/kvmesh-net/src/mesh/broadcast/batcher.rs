@@ -186,7 +186,7 @@ impl Mesh {
             };
             (id, batch)
         };
-        let (dictionary_id, dictionary) = self.lock_state().select_dictionary(records);
+        let (dictionary_id, dictionary) = self.lock_state().create_dictionary();
         let [plain, with_dictionary] = [(None, &[][..]), (Some(dictionary_id), &dictionary)].map(
             |(dictionary_id, dictionary)| CompressedBatch {
                 dictionary_id,

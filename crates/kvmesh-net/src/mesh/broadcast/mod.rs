@@ -2,7 +2,6 @@
 //!
 //! The box where one originates withholds it from its links, and submits it to the batcher.
 //! That box broadcasts batches over a spanning tree, so that each box receives a record once.
-//! A published or named template never waits: its origin sends it over the tree at once.
 //! A record that arrives in any other way is pushed over all links, so the tree is only an
 //! optimization. See journal/record-broadcast.md.
 

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::batch::{Batch, CHUNK_BYTES, CompressedBatch, WINDOW_SIZE};
-use super::fallback::{FALLBACK_DELAY, compute_transit_time};
+use super::fallback::compute_transit_time;
 use super::tree::RelayedBatch;
 use crate::mesh::calls::RetryPolicy;
 use crate::mesh::handle::Mesh;
@@ -98,13 +98,7 @@ impl Mesh {
             .collect();
         let ids: Vec<_> = records.iter().map(|record| record.id).collect();
         let mut state = self.lock_state();
-        let is_new_publication = |record: &Arc<Record>| {
-            let key = record.header.key;
-            key.topic.is_operator_topic()
-                && (state.records.get_by_key(&key)).is_none_or(|old| record.is_newer_than(old))
-        };
-        // Only the operator can cause a batch with a new publication.
-        if !records.iter().any(is_new_publication) && sender != state.local_id {
+        if sender != state.local_id {
             (state.broadcast.limiters.relay).spend((), chunk_count as f64);
         }
         state.broadcast.withheld_records.begin_relay(&ids);
@@ -115,20 +109,13 @@ impl Mesh {
             broadcast.recent_records.push_front((*id, Instant::now()));
         }
         broadcast.recent_records.truncate(MAX_ANNOUNCEMENT_COUNT);
-        if (records.iter()).any(|record| record.header.key.requires_confirmation()) {
-            broadcast.series_times[0] = Some(Instant::now());
-            broadcast.series_times.rotate_left(1);
-        }
         let packet_count = chunk_count + chunk_count.div_ceil(WINDOW_SIZE);
         if batch.is_paced {
             broadcast.batcher = Some(batch.source);
             broadcast.batcher_failure_time = None;
-            let paced_ids = (records.iter())
-                .filter(|record| !record.header.key.requires_confirmation())
-                .map(|record| record.id);
             broadcast.transit = Some((
                 Instant::now() + compute_transit_time(chunk_count),
-                paced_ids.collect(),
+                ids.clone(),
             ));
             broadcast.budget.charge_paced(packet_count);
         } else {
@@ -153,7 +140,6 @@ impl Mesh {
         self.receive_announcements(sender, announcements);
         let _ = timeout(DOWNLOAD_TIMEOUT, self.wait_for_downloads(&missing_ids)).await;
         self.lock_state().broadcast.withheld_records.end_relay(&ids);
-        (self.lock_state()).queue_template_pushes(&missing_ids, &[sender].into(), FALLBACK_DELAY);
     }
 
     pub(super) async fn relay_batch(self, peer: NodeId, epoch: Epoch, batch: Arc<RelayedBatch>) {

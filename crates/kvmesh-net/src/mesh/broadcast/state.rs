@@ -4,8 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_control::backoff::Backoff;
-use kvmesh_control::protocol::{BroadcastRequest, Epoch, MAX_CHUNK_BYTES};
+use kvmesh_control::protocol::{Epoch, MAX_CHUNK_BYTES};
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{Record, RecordId, RecordSet, Urgency};
 use tokio::sync::Notify;
@@ -22,10 +21,6 @@ const MIN_TREE_AGE: Duration = Duration::from_secs(90);
 const MAX_TREE_AGE: Duration = Duration::from_secs(6 * 3600);
 /// Bounds the delay that a dishonest batcher can cause. The box's own backlog adds to it.
 const WITHHOLDING_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
-/// The same for a record whose batch is in flight.
-const IN_FLIGHT_TIMEOUT: Duration = Duration::from_secs(5);
-/// Three batches with confirmed records within this time are a series.
-const SERIES_PERIOD: Duration = Duration::from_secs(20);
 /// Per box: the announcements of a flooded record, and their acknowledgements.
 const FLOOD_PACKET_COUNT: usize = 6;
 
@@ -38,8 +33,6 @@ pub struct BroadcastState {
     pub(super) reassembler: Reassembler,
     /// The records of the latest batches with their arrival times, newest first.
     pub(super) recent_records: VecDeque<(RecordId, Instant)>,
-    /// When the last batches with confirmed records arrived, oldest first.
-    pub(super) series_times: [Option<Instant>; 3],
     /// When the latest paced batch will have reached all boxes, and its records.
     pub(super) transit: Option<(Instant, Vec<RecordId>)>,
     /// When this box last was the source of a batch.
@@ -81,11 +74,6 @@ impl BroadcastState {
             .any(|(id, time)| id == record_id && time.elapsed() < BATCH_LIFETIME)
     }
 
-    /// Whether confirmed records are arriving with batches in quick succession.
-    pub(in crate::mesh) fn is_in_series(&self) -> bool {
-        self.series_times[0].is_some_and(|time| time.elapsed() < SERIES_PERIOD)
-    }
-
     /// Returns the time until a broken tree may be replaced.
     pub(super) fn compute_tree_delay(&self) -> Duration {
         (self.tree.as_ref().filter(|tree| tree.is_broken)).map_or(Duration::ZERO, |tree| {
@@ -95,7 +83,7 @@ impl BroadcastState {
 
     /// Whether a sync must not offer the record `id`, because it would overtake its batch.
     pub(in crate::mesh) fn is_withheld(&self, id: &RecordId) -> bool {
-        (self.withheld_records.entries.get(id)).is_some_and(|entry| !entry.is_listed)
+        self.awaits_batch(id)
             || (self.transit.as_ref())
                 .is_some_and(|(end_time, ids)| Instant::now() < *end_time && ids.contains(id))
     }
@@ -104,54 +92,22 @@ impl BroadcastState {
         self.withheld_records.entries.contains_key(id)
     }
 
-    /// Returns `None` unless a batch will carry `record`, or is carrying it.
-    pub(in crate::mesh) fn create_withheld_confirmation(
-        &self,
-        record: &Record,
-    ) -> Option<BroadcastRequest> {
-        (self.awaits_batch(&record.id) || self.is_in_flight(&record.id)).then(|| {
-            BroadcastRequest::ConfirmWithheld {
-                announcement: record.into(),
-                is_in_flight: true,
-            }
-        })
-    }
-
     /// Call before inserting a `record` that originates here.
     pub(in crate::mesh) fn withhold_new_record(&mut self, record: &Record, records: &RecordSet) {
         if !is_batchable(record) || records.get_by_id(&record.id).is_some() {
             return;
         }
-        let (requires_confirmation, urgency) = (
-            record.header.key.requires_confirmation(),
-            record.header.urgency,
-        );
-        let is_direct = requires_confirmation
-            || (urgency == Urgency::Immediate && self.budget.allows_urgent_batch());
-        if !is_direct {
-            self.schedule_submission(record.id, urgency, records);
-        } else if self.needs_tree() {
-            // A flood is faster than the construction of a tree, which only a series repays.
-            if requires_confirmation && !self.budget.allows_lazy_records() {
-                self.needs_repair_batch = true;
-                self.batcher_wakeup.notify_one();
-            }
-        } else if let Some(entry) =
-            (self.withheld_records).get_or_insert_entry(record.id, Urgency::Immediate)
+        let urgency = record.header.urgency;
+        if urgency != Urgency::Immediate || !self.budget.allows_urgent_batch() {
+            return self.schedule_submission(record.id, urgency, records);
+        }
+        // A flood is faster than the construction of a tree.
+        if !self.needs_tree()
+            && let Some(entry) = self
+                .withheld_records
+                .get_or_insert_entry(record.id, urgency)
         {
             entry.is_direct = true;
-        }
-    }
-
-    /// Delays the pushes of a record that this box confirms, so that they do not overtake its batch.
-    pub(super) fn withhold_replica(&mut self, id: RecordId) {
-        if let Some(entry) = (self.withheld_records).get_or_insert_entry(id, Urgency::Immediate) {
-            let release_time = Instant::now() + IN_FLIGHT_TIMEOUT;
-            entry.deadlines.get_or_insert(Deadlines {
-                // The release comes first.
-                submission_time: release_time + Backoff::SUBMISSION.min_interval,
-                release_time,
-            });
         }
     }
 
@@ -187,13 +143,6 @@ impl BroadcastState {
             entries,
             relayed_ids,
         } = &mut self.withheld_records;
-        let requires_confirmation = record.header.key.requires_confirmation();
-        // Boxes of 0.5.0 and 0.6.0 submit templates, which must not wait here.
-        if requires_confirmation
-            && (entries.get(&record.id)).is_some_and(|entry| entry.submitter.is_some())
-        {
-            entries.remove(&record.id);
-        }
         let is_batched = entries.contains_key(&record.id) || relayed_ids.contains(&record.id);
         let urgency = record.header.urgency;
         if urgency == Urgency::Immediate && !is_batched {
@@ -210,7 +159,6 @@ impl BroadcastState {
             if let Some((start_time, urgency)) = replaced_entry {
                 (entry.start_time, entry.urgency) = (start_time, urgency.min(entry.urgency));
             }
-            entry.is_listed = requires_confirmation;
             self.batcher_wakeup.notify_one();
             self.submission_wakeup.notify_one();
         }

@@ -167,9 +167,8 @@ impl Mesh {
         let mut announcements = Vec::new();
         for &(announcement, urgency, priority) in &submission.announcements {
             if !state.broadcast.is_in_flight(&announcement.id)
-                && (state.records.get_by_id(&announcement.id)).is_none_or(|record| {
-                    is_batchable(record) && !record.header.key.requires_confirmation()
-                })
+                && (state.records.get_by_id(&announcement.id))
+                    .is_none_or(|record| is_batchable(record))
                 && let Some(entry) =
                     (state.broadcast.withheld_records).get_or_insert_entry(announcement.id, urgency)
             {

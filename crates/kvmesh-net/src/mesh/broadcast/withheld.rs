@@ -14,8 +14,6 @@ pub struct Entry {
     pub start_time: Instant,
     /// Whether this box broadcasts the record at once, without the batcher.
     pub is_direct: bool,
-    /// Whether syncs list the record nevertheless, because it requires a confirmation.
-    pub is_listed: bool,
     /// `Lazy` waits for a batch that other records cause.
     pub urgency: Urgency,
     /// Orders records of equal urgency, highest first.
@@ -53,7 +51,6 @@ impl WithheldRecords {
                 urgency,
                 priority: 0,
                 is_direct: false,
-                is_listed: false,
                 deadlines: None,
                 submitter: None,
             })
@@ -73,8 +70,5 @@ impl WithheldRecords {
 }
 
 pub fn is_batchable(record: &Record) -> bool {
-    matches!(
-        record.header.key.topic,
-        Topic::Template | Topic::Member(MemberTopic::TemplateAdvertisement)
-    )
+    record.header.key.topic == Topic::Member(MemberTopic::TemplateAdvertisement)
 }
