@@ -1,9 +1,12 @@
 //! What the soak reads from the running nodes once a day.
 
 use kvmesh_core::key::BlockId;
-use kvmesh_net::mesh::{MemberTopic, Mesh, ViewScope};
+use kvmesh_log::{BlobRef, Entry};
+use kvmesh_net::mesh::{MemberTopic, Mesh};
 use kvmesh_store::BLOCK_DIRECTORY;
 use kvmesh_store::format::FileName;
+use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use crate::cluster::Cluster;
 use crate::simulation::SimulatedCluster;
@@ -65,16 +68,34 @@ pub fn sample_nodes(cluster: &SimulatedCluster) -> Vec<NodeSample> {
 
 /// Returns the size in bytes of the records in effect, and of the templates' histories.
 fn measure_records(mesh: &Mesh) -> (u64, u64) {
-    let measure_view = |scope| mesh.export_view(&scope).len() as u64;
-    let template_bytes = measure_view(ViewScope::Templates);
-    let revision_bytes: u64 = (mesh.get_published_templates().into_iter())
-        .map(|template| measure_view(ViewScope::Template(template.name)))
-        .sum();
+    let (template_bytes, log_bytes) = mesh.log().read(|register| {
+        let entries = register
+            .iter_keys(..)
+            .filter_map(|key| register.get_effective(key));
+        let entries: Vec<_> = entries.collect();
+        let blobs = entries.iter().filter_map(|entry| entry.blob()).collect();
+        (
+            measure_entries(entries, blobs),
+            measure_entries(register.iter(), register.list_required_blobs()),
+        )
+    });
     let advertisement_bytes: u64 = (mesh.get_records(MemberTopic::TemplateAdvertisement).iter())
         .map(|record| (RECORD_HEADER_BYTES + record.body.len()) as u64)
         .sum();
     (
-        measure_view(ViewScope::Members) + template_bytes + advertisement_bytes,
-        revision_bytes.saturating_sub(template_bytes),
+        mesh.export_view().len() as u64 + template_bytes + advertisement_bytes,
+        log_bytes.saturating_sub(template_bytes),
     )
+}
+
+fn measure_entries<'a>(
+    entries: impl IntoIterator<Item = &'a Arc<Entry>>,
+    blobs: BTreeSet<BlobRef>,
+) -> u64 {
+    let entry_sizes = entries
+        .into_iter()
+        .map(|entry| entry.encoded().len() as u64);
+    entry_sizes
+        .chain(blobs.iter().map(|blob| u64::from(blob.size_bytes)))
+        .sum()
 }
