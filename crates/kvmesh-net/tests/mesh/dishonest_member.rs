@@ -10,9 +10,10 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::NodeId;
 use kvmesh_net::mesh::{
     Credentials, MAX_BOXES_PER_OPEN_INVITATION, MAX_RECORD_BYTES, MemberTopic, Mesh, MeshConfig,
-    TemplateEdit, Urgency, ViewScope,
+    Urgency,
 };
 use kvmesh_net::transport::{PeerDirectory, Service, Transport};
+use kvmesh_records::{Header, Record, RecordKey, Topic};
 use kvmesh_sim::{
     CountingAllocator, LinkConfig, LinkFault, get_heap_bytes, get_node_address, run_simulation,
 };
@@ -205,19 +206,8 @@ fn unread_block_streams_take_little_memory() {
 
 #[test]
 fn rewrites_spread_at_a_low_rate_and_the_last_one_arrives() {
-    check_rewrite_rate(MemberTopic::TemplateAdvertisement);
-}
-
-#[test]
-fn digest_lists_of_a_trusted_box_have_the_same_rewrite_limit() {
-    check_rewrite_rate(MemberTopic::DigestList);
-}
-
-fn check_rewrite_rate(topic: MemberTopic) {
     run_with_bounded_heap(MAX_HEAP_BYTES, async |cluster| {
-        if topic == MemberTopic::DigestList {
-            cluster.publish_template(DISHONEST, "text").await.unwrap();
-        }
+        let topic = MemberTopic::TemplateAdvertisement;
         let disk = cluster.network.get_disk(VICTIM);
         let mut changes = cluster.meshes[VICTIM].subscribe();
         let mut body = Bytes::new();
@@ -251,28 +241,36 @@ fn check_rewrite_rate(topic: MemberTopic) {
 }
 
 #[test]
-fn holder_that_announces_first_cannot_withhold_a_template() {
+fn holder_that_announces_first_cannot_withhold_a_record() {
     run_with_bounded_heap(MAX_HEAP_BYTES, async |cluster| {
-        let (operator, text) = (&cluster.operator, "rule ".repeat(2000));
-        let view = operator
-            .get_view(&cluster.meshes[0], &ViewScope::Templates)
-            .await
-            .unwrap();
-        let edit = TemplateEdit::Publish(text.as_str().into());
-        let change = operator
-            .sign_template_edit(&view, "house", edit, 0)
-            .unwrap();
-        let hash = blake3::keyed_hash(&operator.public_key().0, &change.encoded);
+        let (topic, urgency) = (MemberTopic::TemplateAdvertisement, Urgency::Immediate);
+        let body = Bytes::from("rule ".repeat(2000));
+        let key = RecordKey {
+            topic: Topic::Member(topic),
+            signer: cluster.get_id(0),
+            slot: 0,
+        };
+        let header = Header {
+            key,
+            version: 1,
+            urgency,
+        };
+        let record = Record::sign(
+            &cluster.operator.public_key(),
+            &create_key_pair(0),
+            header,
+            body.clone(),
+        );
         cluster.meshes[VICTIM].set_nearby_peers(vec![cluster.get_id(DISHONEST)]);
-        start_stalling_link(cluster, vec![*hash.as_bytes().first_chunk().unwrap()]).await;
+        start_stalling_link(cluster, vec![record.unwrap().id.0]).await;
         cluster.meshes[0]
-            .submit_change(&change.encoded)
-            .await
+            .publish_record(topic, 0, body, urgency)
             .unwrap();
-        assert!(!has_template_text(&cluster.meshes[VICTIM], &text));
-        cluster
-            .wait_until([VICTIM], 30, |mesh| has_template_text(mesh, &text))
-            .await;
+        let has_record = |mesh: &Mesh| !mesh.get_records(topic).is_empty();
+        let honest_indices = (0..BOX_COUNT).filter(|index| ![VICTIM, DISHONEST].contains(index));
+        cluster.wait_until(honest_indices, 30, has_record).await;
+        assert!(!has_record(&cluster.meshes[VICTIM]));
+        cluster.wait_until([VICTIM], 30, has_record).await;
     });
 }
 

@@ -28,12 +28,13 @@ mod template_lookup;
 mod traffic;
 
 use bytes::Bytes;
-use cluster::{Cluster, create_key_pair, has_template_text, sleep_seconds};
-use kvmesh_core::identity::KeyPair;
-use kvmesh_net::mesh::{
-    ChangeError, Credentials, MemberTopic, Mesh, Operator, TemplateEdit, TemplateHistory, Urgency,
-    ViewScope,
+use cluster::{
+    Cluster, create_key_pair, has_previous_text, has_template_text, list_earlier_texts,
+    sleep_seconds,
 };
+use kvmesh_core::identity::KeyPair;
+use kvmesh_log::templates::{EditBase, TemplateEdit};
+use kvmesh_net::mesh::{ChangeError, Credentials, MemberTopic, Mesh, Operator, Urgency};
 use kvmesh_platform::Disk;
 use kvmesh_sim::{DiskFaults, LinkConfig, LinkFault, SimDisk, run_simulation};
 
@@ -371,14 +372,9 @@ fn member_topics_enforce_limits_and_trust() {
             .wait_until(0..3, 30, |mesh| mesh.get_records(TOPIC).len() == 2)
             .await;
 
+        // Only releases before 0.5.0 signed these, for a template that trusted the box.
         cluster.publish_template(1, "first").await.unwrap();
-        assert!(publish_bytes(0, MemberTopic::DigestList, 0, 100).is_err());
-        publish_bytes(1, MemberTopic::DigestList, 0, 100).unwrap();
-        cluster
-            .wait_until(0..3, 30, |mesh| {
-                mesh.get_records(MemberTopic::DigestList).len() == 1
-            })
-            .await;
+        assert!(publish_bytes(1, MemberTopic::DigestList, 0, 100).is_err());
     });
 }
 
@@ -386,33 +382,30 @@ fn member_topics_enforce_limits_and_trust() {
 fn history_is_bounded_and_a_stale_edit_is_refused() {
     run_simulation(async {
         let cluster = Cluster::start(LinkConfig::flat(3), 3).await;
-        let (mesh, scope) = (&cluster.meshes[0], ViewScope::Template("house".into()));
-        let stale_view = cluster.operator.get_view(mesh, &scope).await.unwrap();
+        let (operator, mesh) = (&cluster.operator, &cluster.meshes[0]);
+        let stale_snapshot = operator.read_snapshot(mesh).await.unwrap();
         for version in 1..=40 {
             cluster
                 .publish_template(0, &format!("text {version}"))
                 .await
                 .unwrap();
         }
-        let view = cluster
-            .operator
-            .get_view(&cluster.meshes[2], &scope)
-            .await
-            .unwrap();
-        let history = TemplateHistory::new(&view, "house").list_earlier_texts();
-        let versions: Vec<_> = history.iter().map(|revision| revision.version).collect();
+        let history = list_earlier_texts(&cluster.meshes[2], "house");
+        let versions: Vec<_> = history.iter().map(|(version, _)| *version).collect();
         assert_eq!(versions, [39, 38, 37, 36, 35, 34, 33, 32]);
-        assert_eq!(&*history[0].text, "text 39");
-        assert!(cluster.network.get_disk(0).list_paths("records/").len() <= 17);
+        assert!(has_previous_text(&cluster.meshes[2], "house", "text 39"));
+        let paths = cluster.network.get_disk(0).list_paths("records/");
+        let (blob_paths, segment_paths): (Vec<_>, Vec<_>) =
+            paths.iter().partition(|path| path.contains("blob-"));
+        assert_eq!(blob_paths.len(), 9);
+        assert!(segment_paths.len() <= 2 * 17, "{segment_paths:?}");
 
-        // A restored key does not know which versions it has signed.
-        let change = Operator::new(cluster.operator.key_pair().clone())
-            .sign_template_edit(&stale_view, "house", TemplateEdit::Remove, 0)
+        let change = operator
+            .sign_edit(&stale_snapshot, "house", TemplateEdit::Remove)
             .unwrap();
-        assert!(matches!(
-            mesh.submit_change(&change.encoded).await,
-            Err(ChangeError::Refused(_))
-        ));
+        let base = EditBase::new(&stale_snapshot.register, "house");
+        let result = operator.submit_change(mesh, &change, Some(base)).await;
+        assert!(matches!(result, Err(ChangeError::Refused(_))), "{result:?}");
         assert!(has_template_text(mesh, "text 40"));
     });
 }
@@ -421,9 +414,7 @@ fn history_is_bounded_and_a_stale_edit_is_refused() {
 fn largest_record_of_each_topic_spreads_and_a_larger_one_is_refused() {
     run_simulation(async {
         let cluster = Cluster::start(LinkConfig::flat(3), 3).await;
-        cluster.publish_template(0, "trusts box 0").await.unwrap();
         for (topic, slot_count, body_bytes) in [
-            (MemberTopic::DigestList, 1024, 9 << 10),
             (MemberTopic::TemplateAdvertisement, 32, 64 << 10),
             (MemberTopic::Evidence, 4, 2 << 10),
         ] {

@@ -1,13 +1,14 @@
 //! Operator changes that are signed in different partitions, and merged afterwards.
 
 use kvmesh_core::digest::Fingerprint;
-use kvmesh_net::mesh::{
-    Credentials, HISTORY_LENGTH, Mesh, MeshConfig, MeshView, Operator, TemplateEdit, ViewScope,
-};
+use kvmesh_log::templates::TemplateEdit;
+use kvmesh_log::{Change, HISTORY_LENGTH};
+use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig};
+use kvmesh_net::operator::fetch_snapshot;
 use kvmesh_sim::{LinkConfig, LinkFault, get_node_address, run_simulation};
 use proptest::prelude::*;
 
-use crate::cluster::{Cluster, create_key_pair, sleep_seconds};
+use crate::cluster::{Cluster, create_key_pair, has_previous_text, sleep_seconds};
 
 #[test]
 fn confirmed_expulsion_survives_an_earlier_unconfirmed_closure() {
@@ -48,16 +49,19 @@ fn confirmed_expulsion_survives_an_earlier_unconfirmed_closure() {
 
 const BOX_COUNT: usize = 6;
 
-fn has_revision(mesh: &Mesh, name: &str, record: &[u8]) -> bool {
-    let view = mesh.export_view(&ViewScope::Template(name.into()));
-    view.windows(record.len()).any(|bytes| bytes == record)
+/// Whether `mesh` has the entries and the texts of `change`.
+fn has_change(mesh: &Mesh, change: &Change) -> bool {
+    change.entries.iter().all(|entry| {
+        mesh.log().read(|register| register.contains(&entry.id()))
+            && entry.blob().is_none_or(|blob| mesh.log().has_blob(&blob))
+    })
 }
 
-/// One edit by a new computer, after a new partition and possibly the return of an old disk.
+/// One edit without a read of the quorum, after a new partition and possibly the return of an old disk.
 #[derive(Clone, Debug)]
 struct Round {
     partition: Vec<usize>,
-    /// Only boxes 4 and 5 revert, so that one of the three copies of a change survives.
+    /// Only boxes 4 and 5 revert, so that one of the copies of a change survives.
     reverted_index: Option<usize>,
     box_index: usize,
     edit: TemplateEdit,
@@ -91,7 +95,8 @@ async fn check_convergence(rounds: Vec<Round>) {
     let old_disks: Vec<_> = (0..BOX_COUNT)
         .map(|index| cluster.network.get_disk(index).copy_files("records/"))
         .collect();
-    let mut confirmed_records = Vec::new();
+    let mut confirmed_changes = Vec::new();
+    let mut expected_text = Some(Some("first".into()));
     for round in rounds {
         cluster
             .network
@@ -106,22 +111,36 @@ async fn check_convergence(rounds: Vec<Round>) {
             cluster.start_box(index).await;
         }
         let mesh = &cluster.meshes[round.box_index];
-        let encoded = mesh.export_view(&ViewScope::Template("house".into()));
-        let view = MeshView::decode(mesh.operator_key(), &encoded).unwrap();
-        let operator = Operator::new(cluster.operator.key_pair().clone());
-        let change = operator
-            .sign_template_edit(&view, "house", round.edit, 0)
+        let snapshot = fetch_snapshot(mesh).await.unwrap();
+        let change = cluster
+            .operator
+            .sign_edit(&snapshot, "house", round.edit.clone())
             .unwrap();
-        if mesh.submit_change(&change.encoded).await.is_ok() {
-            confirmed_records.push(change.encoded);
+        let is_confirmed = cluster
+            .operator
+            .submit_change(mesh, &change, None)
+            .await
+            .is_ok();
+        confirmed_changes.extend(is_confirmed.then_some(change));
+        // An unconfirmed edit may or may not survive.
+        match round.edit {
+            TemplateEdit::Publish(text) => expected_text = is_confirmed.then_some(Some(text)),
+            TemplateEdit::Remove => expected_text = is_confirmed.then_some(None),
+            _ => {}
         }
     }
     cluster.network.apply_fault(&LinkFault::Heal);
     let has_converged = |mesh: &Mesh| {
         mesh.get_published_templates() == cluster.meshes[0].get_published_templates()
-            && (confirmed_records.iter()).all(|record| has_revision(mesh, "house", record))
+            && confirmed_changes
+                .iter()
+                .all(|change| has_change(mesh, change))
     };
     cluster.wait_until(0..BOX_COUNT, 300, has_converged).await;
+    if let Some(expected_text) = expected_text {
+        let template = cluster.meshes[0].log().get_published_template("house");
+        assert_eq!(template.and_then(|template| template.text), expected_text);
+    }
 }
 
 proptest! {
@@ -129,7 +148,7 @@ proptest! {
 
     #[test]
     fn partitions_and_old_disks_converge_on_every_confirmed_edit(
-        rounds in prop::collection::vec(generate_round(), 1..=usize::from(HISTORY_LENGTH)),
+        rounds in prop::collection::vec(generate_round(), 1..=HISTORY_LENGTH),
     ) {
         run_simulation(check_convergence(rounds));
     }
@@ -176,10 +195,10 @@ fn publication_costs_the_same_with_1000_templates_and_a_new_box_gets_all_revisio
         sleep_seconds(600).await;
         assert_eq!(cluster.meshes[3].get_published_templates().len(), 1000);
         for index in 0..150 {
-            assert!(has_revision(
+            assert!(has_previous_text(
                 &cluster.meshes[3],
                 &format!("template-{index}"),
-                b"aaaa aaaa"
+                &"aaaa ".repeat(400)
             ));
         }
     });

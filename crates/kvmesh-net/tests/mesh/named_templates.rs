@@ -13,7 +13,7 @@ use kvmesh_net::mesh::{MemberTopic, Mesh, MeshError, Urgency};
 use kvmesh_platform::Disk;
 use kvmesh_records::{
     Credentials, Header, MembershipBody, MeshView, NAMED_TEMPLATE_TOPIC, NamedTemplate, OwnRecords,
-    PendingName, Record, RecordKey, RecordSet, Topic, ViewScope, commit_record_file,
+    PendingName, Record, RecordKey, RecordSet, Topic,  commit_record_file,
     format_segment_path,
 };
 use kvmesh_sim::{DiskFaults, LinkConfig, LinkFault, ReadFault, get_node_address, run_simulation};
@@ -857,7 +857,7 @@ fn last_copy_of_a_name_outlasts_a_bad_segment_with_its_authors_membership() {
     for is_damaged in [false, true] {
         run_simulation(async {
             let mut cluster = Cluster::start(LinkConfig::flat(4), 4).await;
-            let members = cluster.meshes[0].export_view(&ViewScope::Members);
+            let members = cluster.meshes[0].export_view();
             let operator = cluster.operator.public_key();
             let members = Vec::from_iter(Record::verify_all(&operator, &members[32..]).flatten());
             let (_, body) = NamedTemplate::encode("recipes", "soup").unwrap();

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use kvmesh_net::mesh::{
-    ChangeError, MemberTopic, Mesh, Operator, TemplateEdit, Urgency, ViewScope,
-};
+use kvmesh_log::templates::TemplateEdit;
+use kvmesh_net::mesh::{MemberTopic, Mesh, Urgency};
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 
-use crate::cluster::{Cluster, run_with_seeds, sleep_seconds};
+use crate::cluster::{Cluster, has_template_text, run_with_seeds, sleep_seconds};
 
 const TOPIC: MemberTopic = MemberTopic::TemplateAdvertisement;
 
@@ -41,28 +40,29 @@ fn gossip_reaches_most_boxes_at_once_and_the_rest_with_later_advertisements() {
     });
 }
 
-/// Peers with a newer version never confirm, and download the record again for each poll.
 #[test]
-fn change_that_is_superseded_during_its_confirmation_stops_polling() {
+fn change_that_loses_to_a_concurrent_edit_is_confirmed_without_polling() {
     run_simulation(async {
         let cluster = Cluster::start(LinkConfig::flat(6), 6).await;
-        let (mesh, scope) = (&cluster.meshes[0], ViewScope::Template("house".into()));
+        let (operator, mesh) = (&cluster.operator, &cluster.meshes[0]);
         cluster.publish_template(1, "first").await.unwrap();
-        let stale_view = cluster.operator.get_view(mesh, &scope).await.unwrap();
+        let snapshot = operator.read_snapshot(mesh).await.unwrap();
+        let change = operator
+            .sign_edit(&snapshot, "house", TemplateEdit::Remove)
+            .unwrap();
         cluster.network.apply_fault(&LinkFault::Partition(vec![0]));
         for text in ["second", "third"] {
             cluster.publish_template(1, text).await.unwrap();
         }
         sleep_seconds(60).await;
-        let change = Operator::new(cluster.operator.key_pair().clone())
-            .sign_template_edit(&stale_view, "house", TemplateEdit::Remove, 0)
-            .unwrap();
         cluster.network.apply_fault(&LinkFault::Heal);
         cluster.network.take_counters();
-        let result = mesh.submit_change(&change.encoded).await;
-        assert!(matches!(result, Err(ChangeError::Refused(_))), "{result:?}");
+        operator.submit_change(mesh, &change, None).await.unwrap();
         let packet_count = cluster.network.take_counters().count_packets();
         assert!(packet_count < 200, "packet_count is {packet_count}");
+        cluster
+            .wait_until(0..6, 30, |mesh| has_template_text(mesh, "third"))
+            .await;
     });
 }
 

@@ -3,7 +3,7 @@
 
 use kvmesh_core::codec::encode;
 use kvmesh_core::digest::Fingerprint;
-use kvmesh_core::identity::{KeyPair, NodeId};
+use kvmesh_core::identity::KeyPair;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use rand::SeedableRng;
@@ -12,16 +12,13 @@ use rand::seq::SliceRandom;
 
 use super::*;
 use crate::content::{InvitationClosure, MembershipBody};
-use crate::record::derive_slot;
-use crate::{Credentials, Header, MeshView, Operator, RecordSet, TemplateEdit, Topic, Urgency};
+use crate::{Credentials, Header, MeshView, Operator, Urgency};
 
 const REPLICA_COUNT: usize = 3;
 const MEMBER_COUNT: u8 = 12;
-const NAME: &str = "house";
 
 #[derive(Clone, Debug)]
 enum Step {
-    Edit(TemplateEdit),
     Revoke(u8),
     Close {
         expelled_index: u8,
@@ -33,11 +30,7 @@ enum Step {
 }
 
 fn generate_step() -> impl Strategy<Value = Step> {
-    let generate_text = || (0..16).prop_map(|index| Arc::from(format!("text {index}")));
     prop_oneof![
-        8 => generate_text().prop_map(|text| Step::Edit(TemplateEdit::Publish(text))),
-        4 => generate_text().prop_map(|text| Step::Edit(TemplateEdit::Stage(text))),
-        1 => Just(Step::Edit(TemplateEdit::Remove)),
         1 => (0..MEMBER_COUNT).prop_map(Step::Revoke),
         2 => (0..MEMBER_COUNT, any::<bool>())
             .prop_map(|(expelled_index, is_legacy)| Step::Close { expelled_index, is_legacy }),
@@ -104,12 +97,6 @@ fn run_steps(
             records: RecordSet::from_stored(public_key, replica),
         };
         let encoded = match step {
-            Step::Edit(edit) => {
-                operator
-                    .sign_template_edit(&view, NAME, edit, 0)
-                    .unwrap()
-                    .encoded
-            }
             Step::Revoke(index) => {
                 excluded_ids.insert(get_member_id(index));
                 operator
@@ -177,24 +164,13 @@ proptest! {
         let mut retained = Vec::new();
         for part in records.chunks(records.len().div_ceil(2)) {
             let set = RecordSet::from_stored(operator.public_key(), part);
-            retained.extend(set.iter_after(None).flat_map(|latest| set.iter_versions(latest)).cloned());
+            retained.extend(set.iter_after(None).cloned());
         }
         retained.shuffle(&mut rng);
         let merged = RecordSet::from_stored(operator.public_key(), &retained);
         prop_assert_eq!(merged.compute_digest(), in_signing_order.compute_digest());
-        prop_assert_eq!(merged.get_templates(), in_signing_order.get_templates());
         for id in (0..MEMBER_COUNT).map(get_member_id) {
             prop_assert_eq!(merged.members().contains_key(&id), !excluded_ids.contains(&id));
-        }
-
-        records.retain(|record| record.header.key.topic == Topic::Template);
-        records.sort_by_key(|record| Reverse((record.header.version, record.id)));
-        records.dedup_by_key(|record| record.id);
-        let mut newer_texts = BTreeSet::new();
-        for (index, record) in records.iter().enumerate() {
-            let has_new_text = record.decode_template().unwrap().text.is_some_and(|text| newer_texts.insert(text));
-            let is_expected = index <= 8 || (has_new_text && newer_texts.len() <= 9);
-            prop_assert_eq!(merged.get_by_id(&record.id).is_some(), is_expected);
         }
     }
 }
