@@ -1,9 +1,9 @@
-//! Edits that are confirmed by halves of a mesh that run alternately.
+//! Edits that are saved without a quorum, by halves of a mesh that run alternately.
 
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{TestBox, wait_until};
+use crate::harness::{SAVE_MESSAGE, TestBox, wait_until};
 
 fn show_template(test_box: &TestBox) -> Value {
     test_box.run_json_command(&["template", "show", "house"])
@@ -14,6 +14,38 @@ fn list_texts(test_box: &TestBox) -> Vec<String> {
     let template = show_template(test_box);
     let entries = std::iter::once(&template).chain(template["history"].as_array().unwrap());
     (entries.map(|entry| entry["text"].as_str().unwrap().to_owned())).collect()
+}
+
+/// Waits until `text` is on the flash of `test_box`.
+fn wait_for_text(test_box: &TestBox, text: &str) {
+    wait_until("the text is on flash", || {
+        let mut entries = test_box
+            .config
+            .data_directory
+            .join("records")
+            .read_dir()
+            .ok()?;
+        entries.position(|entry| {
+            let path = entry.as_ref().unwrap().path();
+            let content = std::fs::read(&path).unwrap_or_default();
+            path.extension().is_none() && String::from_utf8_lossy(&content).contains(text)
+        })
+    });
+}
+
+/// Returns once the box has saved `text`. The command itself would wait a minute for the quorum.
+fn publish_without_quorum(test_box: &TestBox, text: &str, key_option: &str) {
+    let path = test_box.write_file("house.txt", text);
+    let publish = [
+        "template",
+        "publish",
+        &path,
+        "--yes",
+        "--without-quorum",
+        key_option,
+    ];
+    test_box.abort_command(&publish, SAVE_MESSAGE);
+    wait_for_text(test_box, text);
 }
 
 /// Publishes "first" on 6 boxes, "second" on boxes 0 to 2, and "third" on boxes 3 to 5.
@@ -32,27 +64,15 @@ fn publish_in_alternating_halves(uses_second_computer: bool) -> (Vec<TestBox>, S
         first_key.clone()
     };
     boxes[0].publish_text("first", &[&first_key]);
-    for test_box in &boxes {
-        wait_until("the text is on flash", || {
-            let mut entries = test_box
-                .config
-                .data_directory
-                .join("records")
-                .read_dir()
-                .ok()?;
-            entries.position(|entry| {
-                let path = entry.as_ref().unwrap().path();
-                let content = std::fs::read(&path).unwrap_or_default();
-                path.extension().is_none() && String::from_utf8_lossy(&content).contains("first")
-            })
-        });
-    }
+    boxes
+        .iter()
+        .for_each(|test_box| wait_for_text(test_box, "first"));
     let kill_process = |test_box: &mut TestBox| test_box.stop_process(Signal::KILL);
     boxes[3..].iter_mut().for_each(kill_process);
-    boxes[0].publish_text("second", &[&first_key]);
+    publish_without_quorum(&boxes[0], "second", &first_key);
     boxes[..3].iter_mut().for_each(kill_process);
     boxes[3..].iter_mut().for_each(TestBox::start_process);
-    boxes[3].publish_text("third", &[&last_key]);
+    publish_without_quorum(&boxes[3], "third", &last_key);
     boxes[..3].iter_mut().for_each(TestBox::start_process);
     for test_box in &boxes {
         wait_until("the box has all three texts", || {
@@ -65,7 +85,7 @@ fn publish_in_alternating_halves(uses_second_computer: bool) -> (Vec<TestBox>, S
 }
 
 #[test]
-fn rollback_restores_the_text_that_only_the_other_half_confirmed() {
+fn rollback_restores_the_text_that_only_the_other_half_saved() {
     let (boxes, key_option) = publish_in_alternating_halves(false);
     assert_eq!(list_texts(&boxes[5]), ["third", "second", "first"]);
     boxes[3].run_json_command(&["template", "rollback", "house", "--yes", &key_option]);
@@ -80,6 +100,7 @@ fn edits_of_two_computers_are_both_shown_and_either_can_be_restored() {
         || test_box.run_json_command(&["template", "list"])[0]["has_conflict"] == true;
     assert!(has_conflict());
     let template = show_template(test_box);
+    assert_eq!(template["text"], "third");
     let edits = template["concurrent_edits"].as_array().unwrap();
     assert_eq!(edits.len(), 2);
     let (_, stderr) = test_box.run_text_command(&["template", "show", "house"]);

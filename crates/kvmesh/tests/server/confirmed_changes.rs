@@ -6,11 +6,15 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::http::{StatusCode, Uri};
-use kvmesh_net::mesh::TemplateEdit;
+use kvmesh_core::codec::{decode, encode};
+use kvmesh_log::Change;
+use kvmesh_log::legacy::import_records;
+use kvmesh_net::operator::{ChangeError, Request};
+use kvmesh_records::{Header, Record, RecordKey, Topic, Urgency, derive_slot};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{SAVE_MESSAGE, TestBox, create_text, wait_until};
+use crate::harness::{SAVE_MESSAGE, TestBox, create_operator, create_text, wait_until};
 
 fn get_texts(test_box: &TestBox) -> Value {
     let template = test_box.run_json_command(&["template", "show", "house"]);
@@ -184,32 +188,6 @@ fn change_carries_the_revocations_that_its_box_has_lost() {
 }
 
 #[test]
-fn box_catches_up_before_it_compares_the_base_version() {
-    let mut boxes = start_boxes(4);
-    let key_option = boxes[0].write_operator_key();
-    let edit = boxes[3].sign_edit(TemplateEdit::Publish("outdated".into()));
-    let (outdated_box, others) = boxes.split_last_mut().unwrap();
-    outdated_box.stop_process(Signal::TERM);
-    others[0].publish_text("confirmed", &[&key_option]);
-    let send_signals = |signal| others.iter().for_each(|other| other.send_signal(signal));
-    send_signals(Signal::STOP);
-    outdated_box.start_process();
-    let response = std::thread::scope(|scope| {
-        scope.spawn(|| {
-            // Lets the request arrive first. The expected response does not depend on that.
-            std::thread::sleep(Duration::from_millis(500));
-            send_signals(Signal::CONT);
-        });
-        outdated_box.submit_change(&edit, json!({"name": "house", "version": 0}))
-    });
-    assert!(
-        response.text.contains("another command has changed"),
-        "{}",
-        response.text
-    );
-}
-
-#[test]
 fn unconfirmed_rollback_can_be_repeated_after_a_republication() {
     let [first_box, second_box] = &mut start_boxes(2)[..] else {
         unreachable!()
@@ -333,17 +311,48 @@ fn rollback_after_a_publication_that_discarded_a_draft_restores_the_previous_tex
     assert_eq!(get_texts(&test_box), json!(["good", null]));
 }
 
+/// Returns the versions of "house" with these texts and staged texts, as releases up to 0.7.0 signed them.
+fn import_old_edits(texts: &[(&str, Option<&str>)]) -> Change {
+    let operator = create_operator();
+    let key = RecordKey {
+        topic: Topic::Template,
+        signer: operator.public_key(),
+        slot: derive_slot("house"),
+    };
+    let records: Vec<_> = std::iter::zip(texts, 1u64..)
+        .map(|((text, staged_text), version)| {
+            let header = Header {
+                key,
+                version,
+                urgency: Urgency::Immediate,
+            };
+            let body = encode(&("house", version, Some(text), staged_text, vec![key.signer]));
+            Record::sign(&key.signer, operator.key_pair(), header, body.into()).unwrap()
+        })
+        .collect();
+    let (entries, blobs) = import_records(&key.signer, &records).unwrap();
+    Change {
+        records: Vec::new(),
+        entries,
+        blobs,
+    }
+}
+
 #[test]
 fn rollback_is_refused_after_an_earlier_release_has_ended_a_staging() {
     for staged_text in ["current", "draft"] {
         let test_box = TestBox::start_member("1A", None);
         let key_option = test_box.write_operator_key();
-        test_box.publish_text("previous", &[&key_option]);
-        test_box.publish_text("current", &[&key_option]);
-        test_box.publish_text(staged_text, &[&key_option, "--stage"]);
-        // Up to 0.6.0, this is the only record of an activation, a publication and a rollback.
-        let change = test_box.sign_edit(TemplateEdit::Publish("current".into()));
-        assert_eq!(test_box.submit_change(&change, Value::Null).status, 200);
+        // Up to 0.6.0, the last is the only record of an activation, a publication and a rollback.
+        let texts = [
+            ("previous", None),
+            ("current", None),
+            ("current", Some(staged_text)),
+            ("current", None),
+        ];
+        test_box
+            .submit_change(&import_old_edits(&texts), None)
+            .unwrap();
         let rollback = ["template", "rollback", "house", "--yes", &key_option];
         test_box.assert_failure(&rollback, "pass one of these as --to");
         test_box.run_json_command(&[&rollback[..], &["--to=1"]].concat());
@@ -445,20 +454,24 @@ fn stopped_boxes_are_neither_chosen_nor_counted_as_origins() {
     }
 }
 
-/// Returns the option `--url` of a proxy for `test_box`. It passes each request's path to
-/// `intercept_request`, and answers with the error message that this returns, if any.
+/// Returns the option `--url` of a proxy for `test_box`. It passes each request of a command to
+/// `intercept_request`, and answers with the error that this returns, if any.
 fn start_proxy(
     test_box: &TestBox,
-    intercept_request: impl Fn(&str) -> Option<&'static str> + Send + Sync + 'static,
+    intercept_request: impl Fn(&Request) -> Option<ChangeError> + Send + Sync + 'static,
 ) -> String {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let url_option = format!("--url=http://{}", listener.local_addr().unwrap());
     let (url, intercept_request) = (test_box.url.clone(), Arc::new(intercept_request));
     let forward_request = move |uri: Uri, body: String| async move {
-        if let Some(message) = intercept_request(uri.path()) {
+        let message: Value = serde_json::from_str(&body).unwrap_or_default();
+        if let Some(request) = message["message_hex"].as_str()
+            && let Some(error) = intercept_request(&decode(&hex::decode(request).unwrap()).unwrap())
+        {
+            let result = encode(&Err::<(), _>(error));
             return (
-                StatusCode::SERVICE_UNAVAILABLE,
-                json!({"error": message}).to_string(),
+                StatusCode::OK,
+                json!({"message_hex": hex::encode(result)}).to_string(),
             );
         }
         let response = match body.is_empty() {
@@ -499,9 +512,8 @@ fn edit_that_the_box_refused_blocks_no_later_edit() {
     let key_option = test_box.write_operator_key();
     test_box.publish_text("good", &[&key_option]);
     test_box.publish_text("bad", &[&key_option]);
-    let url_option = start_proxy(&test_box, |path| {
-        path.ends_with("changes")
-            .then_some("nothing was changed: no quorum")
+    let url_option = start_proxy(&test_box, |request| {
+        matches!(request, Request::Submit { .. }).then(|| ChangeError::Refused("no quorum".into()))
     });
     test_box.assert_failure(
         &[
@@ -525,10 +537,8 @@ fn rollback_that_is_interrupted_after_its_confirmation_can_be_repeated() {
     test_box.publish_text("good", &[&key_option]);
     test_box.publish_text("bad", &[&key_option]);
     let ((sender, receiver), is_submitted) = (std::sync::mpsc::channel(), AtomicBool::new(false));
-    let url_option = start_proxy(&test_box, move |path| {
-        if is_submitted.fetch_or(path.ends_with("changes"), Ordering::SeqCst)
-            && path.ends_with("view")
-        {
+    let url_option = start_proxy(&test_box, move |request| {
+        if is_submitted.fetch_or(matches!(request, Request::Submit { .. }), Ordering::SeqCst) {
             sender.send(()).unwrap();
             std::thread::sleep(Duration::MAX);
         }

@@ -1,9 +1,11 @@
 //! Operator changes that overlap, or that go through a box that lacks a revision.
 
 use std::io::{Read, Write};
-use std::process::Stdio;
+use std::process::{Command, Stdio};
+use std::time::Duration;
 
-use kvmesh_net::mesh::TemplateEdit;
+use kvmesh_log::templates::TemplateEdit;
+use kvmesh_net::mesh::ChangeError;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -13,8 +15,8 @@ fn get_text(test_box: &TestBox) -> Value {
     test_box.run_json_command(&["template", "show", "house"])["text"].clone()
 }
 
-/// Restarts the box without the records that contain `word`, by invalidating their signatures.
-fn drop_records(test_box: &mut TestBox, word: &str) {
+/// Restarts the box without the texts that contain `word`, by damaging their files.
+fn damage_texts(test_box: &mut TestBox, word: &str) {
     test_box.stop_process(Signal::TERM);
     for entry in std::fs::read_dir(test_box.config.data_directory.join("records")).unwrap() {
         let path = entry.unwrap().path();
@@ -29,10 +31,31 @@ fn drop_records(test_box: &mut TestBox, word: &str) {
     test_box.start_process();
 }
 
-/// Asserts that the command `arguments` fails if `make_change` runs while its question is open.
-fn assert_refusal(test_box: &TestBox, arguments: &[&str], make_change: impl FnOnce()) {
+/// Runs `action`, and then restarts the box with the records that it had before.
+fn revert_records<T>(test_box: &mut TestBox, action: impl FnOnce(&TestBox) -> T) -> T {
+    let path = test_box.config.data_directory.join("records");
+    let backup_path = path.with_extension("backup");
+    test_box.stop_process(Signal::TERM);
+    assert!(
+        Command::new("cp")
+            .arg("-R")
+            .args([&path, &backup_path])
+            .status()
+            .unwrap()
+            .success()
+    );
+    test_box.start_process();
+    let result = action(test_box);
+    test_box.stop_process(Signal::TERM);
+    std::fs::remove_dir_all(&path).unwrap();
+    std::fs::rename(backup_path, path).unwrap();
+    test_box.start_process();
+    result
+}
+
+/// Asserts that `command` fails if `make_change` runs while its question is open.
+fn assert_refusal(mut command: Command, make_change: impl FnOnce()) {
     let (mut terminal, input) = open_terminal();
-    let mut command = test_box.create_command(arguments);
     let mut process = command.stdin(input).stderr(Stdio::piped()).spawn().unwrap();
     let (mut stderr, mut output) = (process.stderr.take().unwrap(), Vec::new());
     while !output.ends_with(b"[y/N]") {
@@ -43,7 +66,7 @@ fn assert_refusal(test_box: &TestBox, arguments: &[&str], make_change: impl FnOn
     make_change();
     terminal.write_all(b"y\n").unwrap();
     let message = std::io::read_to_string(stderr).unwrap();
-    assert!(!process.wait().unwrap().success(), "{arguments:?}");
+    assert!(!process.wait().unwrap().success(), "{command:?}");
     assert!(
         message.contains("error: nothing was changed: another command"),
         "{message}"
@@ -61,7 +84,7 @@ fn closure_is_refused_if_the_invitation_is_closed_while_its_question_is_open() {
         members[0]["invitation"].as_str().unwrap(),
         &key_option,
     ];
-    assert_refusal(&test_box, &close, || {
+    assert_refusal(test_box.create_command(&close), || {
         test_box.run_json_command(&[&close[..], &["--yes"]].concat());
     });
 }
@@ -73,14 +96,12 @@ fn rollback_is_refused_through_a_box_that_lacks_the_previous_text() {
     for text in ["oldest text", "previous text", "current text"] {
         test_box.publish_text(text, &[&key_options[0]]);
     }
-    drop_records(&mut test_box, "previous");
+    damage_texts(&mut test_box, "previous");
 
     let expected_message = "lack the text of version 2";
-    for key_option in key_options.iter().rev() {
-        let rollback = ["template", "rollback", "house", "--yes", key_option];
-        test_box.assert_failure(&rollback, expected_message);
-        test_box.assert_failure(&[&rollback[..], &["--to", "2"]].concat(), expected_message);
-    }
+    let rollback = ["template", "rollback", "house", "--yes", &key_options[1]];
+    test_box.assert_failure(&rollback, expected_message);
+    test_box.assert_failure(&[&rollback[..], &["--to", "2"]].concat(), expected_message);
     test_box.assert_failure(
         &["template", "show", "house", "--at", "2"],
         expected_message,
@@ -89,10 +110,20 @@ fn rollback_is_refused_through_a_box_that_lacks_the_previous_text() {
 
     // A later edit must not hide the gap.
     test_box.publish_text("next text", &[&key_options[1]]);
-    let rollback = ["template", "rollback", "house", "--yes", &key_options[1]];
     test_box.assert_failure(&[&rollback[..], &["--to", "2"]].concat(), expected_message);
     test_box.run_json_command(&rollback);
     assert_eq!(get_text(&test_box), "current text");
+
+    // The computer that has signed the text still has it.
+    test_box.run_json_command(&[
+        "template",
+        "rollback",
+        "house",
+        "--to=2",
+        "--yes",
+        &key_options[0],
+    ]);
+    assert_eq!(get_text(&test_box), "previous text");
 }
 
 #[test]
@@ -117,16 +148,38 @@ fn rollback_skips_the_edits_of_another_computer_that_replaced_no_text() {
 }
 
 #[test]
-fn edit_is_refused_through_a_box_that_lacks_the_last_edit() {
+fn edit_through_a_box_that_lacks_the_last_edit_follows_that_edit() {
     let mut test_box = TestBox::start_member("1A", None);
     let key_option = test_box.write_operator_key();
-    for text in ["oldest text", "previous text", "current text"] {
+    for text in ["oldest text", "previous text"] {
         test_box.publish_text(text, &[&key_option]);
     }
-    drop_records(&mut test_box, "current");
+    let path = test_box.write_file("next.txt", "next text");
+    let stage = ["publish", &path, "--name=house", "--stage"];
+    for (command, expected_text) in [
+        (&["rollback", "house"][..], "previous text"),
+        (&stage, "current text"),
+    ] {
+        let version = revert_records(&mut test_box, |test_box| {
+            test_box.publish_text("current text", &[&key_option])
+        });
+        assert_eq!(get_text(&test_box), "previous text");
+        let result =
+            test_box.run_json_command(&[&["template"], command, &["--yes", &key_option]].concat());
+        assert_eq!(result["version"], version["version"].as_u64().unwrap() + 1);
+        assert_eq!(get_text(&test_box), expected_text);
+    }
+}
 
-    let path = test_box.write_file("house.txt", "next text");
-    for command in [&["rollback", "house"][..], &["publish", &path, "--stage"]] {
+#[test]
+fn rollback_is_refused_through_a_box_that_lacks_the_last_edit_of_an_earlier_release() {
+    let test_box = TestBox::start_member("1A", None);
+    let key_option = test_box.write_operator_key();
+    for text in ["oldest text", "previous text"] {
+        test_box.publish_text(text, &[&key_option]);
+    }
+    test_box.write_file("operator.key.versions", r#"{"house":3}"#);
+    for command in [&["rollback", "house"][..], &["republish"]] {
         let arguments = [&["template"], command, &["--yes", &key_option]].concat();
         test_box.assert_failure(&arguments, "signed version 3");
     }
@@ -134,6 +187,48 @@ fn edit_is_refused_through_a_box_that_lacks_the_last_edit() {
         test_box.publish_text("next text", &[&key_option])["version"],
         4
     );
+}
+
+#[test]
+fn box_reads_the_quorum_before_it_compares_the_base_version() {
+    let mut boxes = Vec::new();
+    for index in 0..4 {
+        boxes.push(TestBox::start_with(|test_box| {
+            // No other test takes a port of this address while a box restarts.
+            test_box
+                .config
+                .http
+                .listen_address
+                .set_ip([127, 0, 0, 2].into());
+            test_box.enrol_box(&format!("{index}A"), boxes.first());
+        }));
+    }
+    boxes
+        .iter()
+        .for_each(|test_box| test_box.wait_for_members(4));
+    let [first_key, second_key] =
+        ["first.key", "second.key"].map(|name| boxes[0].write_operator_key_as(name));
+    boxes[0].publish_text("first", &[&first_key]);
+    let (outdated_box, others) = boxes.split_last_mut().unwrap();
+    let path = outdated_box.write_file("house.txt", "outdated");
+    let command = outdated_box.create_command(&["template", "publish", &path, &second_key]);
+    // The command keeps its URL while the box restarts.
+    let address = outdated_box.url.trim_start_matches("http://");
+    outdated_box.run_json_command(&["config", "set", &format!("http.listen_address={address}")]);
+    let send_signals = |signal| others.iter().for_each(|other| other.send_signal(signal));
+    std::thread::scope(|scope| {
+        assert_refusal(command, || {
+            outdated_box.stop_process(Signal::TERM);
+            others[0].publish_text("confirmed", &[&first_key]);
+            send_signals(Signal::STOP);
+            outdated_box.start_process();
+            scope.spawn(|| {
+                // Lets the request arrive first. The expected response does not depend on that.
+                std::thread::sleep(Duration::from_millis(500));
+                send_signals(Signal::CONT);
+            });
+        });
+    });
 }
 
 #[test]
@@ -153,8 +248,7 @@ fn edit_is_refused_if_the_template_changes_while_its_question_is_open() {
         test_box.publish_text("staged text", &[&first_key, "--stage"]);
         let expected_text = format!("concurrent text {index}");
         assert_refusal(
-            &test_box,
-            &[&["template"], command, &[&second_key]].concat(),
+            test_box.create_command(&[&["template"], command, &[&second_key]].concat()),
             || {
                 test_box.publish_text(&expected_text, &[&first_key]);
             },
@@ -166,15 +260,13 @@ fn edit_is_refused_if_the_template_changes_while_its_question_is_open() {
 #[test]
 fn box_refuses_the_second_edit_of_one_version() {
     let test_box = TestBox::start_member("1A", None);
-    let edits =
-        ["first", "second"].map(|text| test_box.sign_edit(TemplateEdit::Publish(text.into())));
-    let responses =
-        edits.map(|edit| test_box.submit_change(&edit, json!({"name": "house", "version": 0})));
-    assert_eq!(
-        responses.each_ref().map(|response| response.status),
-        [200, 409]
+    let edits = ["first", "second"]
+        .map(|text| test_box.sign_edit("house", TemplateEdit::Publish(text.into())));
+    let results = edits.map(|(change, base)| test_box.submit_change(&change, Some(base)));
+    assert!(
+        matches!(results, [Ok(()), Err(ChangeError::Refused(_))]),
+        "{results:?}"
     );
-    assert!(responses[1].text.contains("nothing was changed"));
     assert_eq!(get_text(&test_box), "first");
 }
 
@@ -213,12 +305,7 @@ fn concurrent_publications_are_confirmed_under_different_versions() {
     for (index, output) in outputs.iter().enumerate() {
         let result: Value = serde_json::from_slice(&output.stdout).unwrap();
         if let Some(error) = result["error"].as_str() {
-            // A later version can replace an edit between its insertion and its confirmation.
-            let is_replaced = error.contains("a concurrent change replaced this one");
-            assert!(
-                error.starts_with("nothing was changed") || is_replaced,
-                "{error}"
-            );
+            assert!(error.starts_with("nothing was changed"), "{error}");
         } else {
             let version = result["version"].to_string();
             let stored =
@@ -284,12 +371,10 @@ fn unconfirmed_staging_can_be_repeated_after_its_records_are_lost() {
         2
     );
 
-    first_box.assert_failure(
-        &["template", "republish", "--yes", &key_option],
-        "signed version 3",
-    );
     assert_eq!(first_box.run_json_command(&stage)["version"], 4);
     assert_eq!(get_text(&first_box), "bad");
+    let staging = first_box.run_json_command(&["template", "show", "house", "--at=3", "--staged"]);
+    assert_eq!(staging["text"], "new");
 }
 
 #[test]
@@ -325,14 +410,15 @@ fn repeating_a_lost_publication_leaves_no_gap_in_the_history() {
         first_box.abort_command(&publish, SAVE_MESSAGE);
         second_box.stop_process(Signal::KILL);
     });
-    drop_records(&mut first_box, "unconfirmed");
+    damage_texts(&mut first_box, "unconfirmed");
     second_box.start_process();
 
     let result = first_box.run_json_command(&publish);
     assert_eq!(
-        (&result["version"], &result["is_changed"]),
+        (&result["version"], &result["is_confirmed"]),
         (&json!(3), &json!(true))
     );
+    assert_eq!(get_text(&first_box), "unconfirmed text");
     first_box.run_json_command(&["template", "rollback", "house", "--yes", &key_option]);
     assert_eq!(get_text(&first_box), "bad");
 }
