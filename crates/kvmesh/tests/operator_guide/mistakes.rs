@@ -37,7 +37,7 @@ fn online_commands_refuse_bad_input() {
             "no template is named",
         ),
         (
-            r#"echo '{"house":7}' > .config/kvmesh/operator.key.versions; kvmesh template publish house.txt --stage --yes"#,
+            r#"echo '{"house":7}' > .config/kvmesh/operator.key.versions; kvmesh template rollback house --yes"#,
             "signed version 7",
         ),
         (
@@ -150,27 +150,61 @@ fn unused_computer_with_a_backup_confirms_no_change_on_a_blank_card() {
 }
 
 #[test]
-#[should_panic(expected = "the change was confirmed")]
-fn known_issue_unused_computer_whose_key_was_copied_confirms_no_change_on_a_blank_card() {
+fn first_edit_on_a_blank_card_is_in_effect_after_the_merge_with_the_building() {
     let mut building = Building::new();
     building.follow_step(
         "laptop",
         "kvmesh init && cp .config/kvmesh/operator.key key",
         &[],
     );
+    // A copy of the key installs the building, and gives the template a longer history.
+    let install = "kvmesh init --restore ../laptop/key && kvmesh invite /media/invitation --join-address 192.0.2.2";
+    building.follow_step("new-laptop", install, &[]);
+    for name in ["box2", "box3", "box4"] {
+        building.enrol_box(name);
+    }
+    building.follow_step(
+        "new-laptop",
+        "export KVMESH_URL=http://192.0.2.2:11435",
+        &[],
+    );
+    building.follow_step("new-laptop", "kvmesh members", &["Boxes: 3"]);
+    for version in 1..=3 {
+        let publish = format!(
+            "echo Old rules {version} > house.txt; kvmesh template publish house.txt --yes --accept-members"
+        );
+        building.follow_step(
+            "new-laptop",
+            &publish,
+            &[&format!("in effect as of version {version}")],
+        );
+    }
     building.follow_step(
         "laptop",
-        "kvmesh invite /media/invitation --join-address 192.0.2.1",
+        "rm /media/invitation && kvmesh invite /media/invitation --join-address 192.0.2.1",
         &[],
     );
     building.enrol_box("box1");
     building.follow_step("laptop", "export KVMESH_URL=http://192.0.2.1:11435", &[]);
     building.follow_step("laptop", "kvmesh members", &["Boxes: 1"]);
-    let result = building.run_script(
-        "laptop",
-        "echo Rules > house.txt; kvmesh template publish house.txt --yes",
+    let publish = "echo New rules > house.txt; kvmesh template publish house.txt --yes";
+    building.follow_step("laptop", publish, &["in effect as of version 1"]);
+
+    building.follow_step(
+        "box1",
+        "kvmesh config set mesh.join_addresses=192.0.2.2",
+        &[],
     );
-    assert!(result.is_err(), "the change was confirmed");
+    building.follow_step("box1", "systemctl restart kvmesh", &[]);
+    for name in ["box1", "box2", "box3", "box4"] {
+        let expected_lines = [
+            "New rules",
+            "warning: ... concurrent edits",
+            "3. ... published 11 bytes",
+        ];
+        building.follow_step(name, "kvmesh template show house", &expected_lines);
+        building.follow_step(name, "kvmesh template show house --at 3", &["Old rules 3"]);
+    }
 }
 
 #[test]
