@@ -4,6 +4,7 @@ pub mod answer;
 mod api;
 mod cli;
 mod client;
+mod clock;
 mod commands;
 pub mod config;
 pub mod data_directory;

@@ -38,7 +38,15 @@ pub fn list_namings(register: &Register) -> Vec<&Arc<Entry>> {
     let mut ranked_namings = Vec::new();
     for author in register.list_authors() {
         let mut author_bytes = 0;
-        for entry in list_author_namings(register, author) {
+        let mut namings = list_author_namings(register, author);
+        if register.get_effective(&Key::KeptNames(author)).is_some() {
+            // A revoked box cannot withdraw the names that the operator has removed.
+            namings.retain(|entry| {
+                let name = entry.body().key.get_name_hash();
+                name.is_none_or(|name| !is_name_removed(register, name))
+            });
+        }
+        for entry in namings {
             let earlier_bytes = author_bytes;
             author_bytes += get_text_bytes(entry) + NAME_OVERHEAD_BYTES;
             if author_bytes <= MAX_LISTED_AUTHOR_BYTES {

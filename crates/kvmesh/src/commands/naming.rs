@@ -1,7 +1,6 @@
 //! `kvmesh template name` and `kvmesh template withdraw`.
 
 use std::path::PathBuf;
-use std::time::UNIX_EPOCH;
 
 use clap::Args;
 use kvmesh_net::log::names::NAME_SEPARATOR;
@@ -14,6 +13,7 @@ use crate::api::named_templates::{
     WithdrawalRequest,
 };
 use crate::client::{Client, ClientOptions};
+use crate::clock::get_unix_time_ms;
 use crate::template_file::{choose_template_name, read_template_file};
 use crate::terminal::{Confirmation, Output, run_with_progress, sanitize_line};
 
@@ -94,8 +94,4 @@ pub fn show_template(name: &str, options: &ClientOptions, output: Output) -> any
 
 pub fn fetch_templates(client: &Client) -> anyhow::Result<Vec<NamedTemplateSummary>> {
     client.get_json(NAMED_TEMPLATES_PATH)
-}
-
-fn get_unix_time_ms() -> u64 {
-    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }

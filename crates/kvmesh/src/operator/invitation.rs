@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::journal::{Journal, warn_if_unsaved};
+use super::kept_names::LeavingNames;
 use super::membership::{find_member, matches_id_prefix, warn_of_duplicate_labels};
 use super::requests::fetch_snapshot;
 use super::secret_file::{INVITATION_HEADER, read_secret_file, write_secret_file};
@@ -57,6 +58,9 @@ pub struct InviteOptions {
     /// Close a whole ID that `kvmesh invite --list` does not list, such as another computer's unused invitation
     #[arg(long, requires = "close", conflicts_with_all = ["file", "list"])]
     allow_unlisted: bool,
+    /// Also end the named templates of the expelled boxes; otherwise their neighbors keep them
+    #[arg(long, requires = "keep")]
+    remove_names: bool,
     #[command(flatten)]
     change_options: ChangeOptions,
 }
@@ -273,6 +277,9 @@ fn close_invitation(
         "nothing was changed: closing the invitation {id:?} now would admit 0 boxes, and permanently exclude any that has just enrolled; \
          wait until `kvmesh members` lists the box, or pass --allow-empty if no box needs this invitation"
     );
+    let expelled_members = members.iter().filter(|member| !is_kept(member));
+    let expelled_ids = expelled_members.map(|member| member.id);
+    let names = LeavingNames::list(&session, expelled_ids, options.remove_names)?;
     confirmation.require_answer(&format!(
         "Admit these boxes ({box_count}) and no others, permanently?"
     ))?;
@@ -285,15 +292,14 @@ fn close_invitation(
                 .is_invitation_closed(&id),
         "nothing was changed: another command has closed the invitation {id:?}; check `kvmesh members`"
     );
-    session.submit_change(
-        session
-            .operator
-            .sign_selective_closure(view, id, is_kept)?
-            .into(),
-        None,
-    )?;
+    let closure = session.operator.sign_selective_closure(view, id, is_kept)?;
+    let mut change = closure.into();
+    names.sign_lists(&session, &mut change)?;
+    session.submit_change(change, None)?;
+    let mut result = json!({"invitation": id, "admitted_box_count": box_count});
+    names.extend_result(&mut result);
     output.print_result(
-        json!({"invitation": id, "admitted_box_count": box_count}),
+        result,
         &format!("Closed the invitation {id:?}. Boxes admitted: {box_count}."),
     )
 }

@@ -9,6 +9,7 @@ use kvmesh_net::mesh::{Member, MeshView};
 use serde_json::json;
 
 use super::invitation::{count_boxes, record_invitations};
+use super::kept_names::LeavingNames;
 use super::requests::fetch_snapshot;
 use super::session::{ChangeOptions, OperatorSession, record_members};
 use crate::label::{create_sort_key, find_duplicates};
@@ -26,6 +27,9 @@ pub struct RevokeOptions {
     /// Revoke a whole ID that `kvmesh members` does not list, such as that of a box that has not joined yet
     #[arg(long)]
     allow_unlisted: bool,
+    /// Also end the named templates of the box; otherwise its neighbors keep them
+    #[arg(long)]
+    remove_names: bool,
     #[command(flatten)]
     change_options: ChangeOptions,
 }
@@ -146,7 +150,9 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
     let description = label.map_or(format!("the box {id:?}"), |label| {
         format!("the box {id:?} of {label:?}")
     });
-    let change = session.operator.sign_revocation(id)?.into();
+    let names = LeavingNames::list(&session, [id], options.remove_names)?;
+    let mut change = session.operator.sign_revocation(id)?.into();
+    names.sign_lists(&session, &mut change)?;
     let question = format!("Revoke {description} permanently?");
     options
         .change_options
@@ -165,7 +171,8 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
             member.invitation
         );
     }
-    let result = json!({"id": id, "label": label, "is_revoked": true});
+    let mut result = json!({"id": id, "label": label, "is_revoked": true});
+    names.extend_result(&mut result);
     output.print_result(result, &format!("Revoked {description}."))
 }
 

@@ -3,6 +3,7 @@
 mod enrolment;
 mod invitation;
 mod journal;
+mod kept_names;
 mod key_file;
 mod membership;
 pub(crate) mod messages;

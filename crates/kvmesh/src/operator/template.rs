@@ -253,7 +253,10 @@ fn list_templates(
             table.push(vec![
                 template.name.clone(),
                 "-".to_owned(),
-                format!("named by {}", template.author_label),
+                match template.is_author_revoked {
+                    true => format!("named by the revoked box {}", template.author_label),
+                    false => format!("named by {}", template.author_label),
+                },
                 template.size_bytes.to_string(),
             ]);
         }

@@ -1,7 +1,7 @@
 //! Previews, signs and submits the edits of `kvmesh template`.
 
 use std::sync::Arc;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use clap::Args;
@@ -20,6 +20,7 @@ use super::session::{ChangeOptions, OperatorSession};
 use super::template_plan::Action;
 use super::template_preview::{format_diff, preview_adoption, preview_cost};
 use super::template_view::{TemplateSource, TemplateView};
+use crate::clock::get_unix_time_ms;
 use crate::commands::naming;
 use crate::status::building::TemplateAdoption;
 use crate::terminal::Output;
@@ -160,10 +161,6 @@ pub fn republish_templates(options: &EditOptions, output: Output) -> anyhow::Res
     }
     let lines: Vec<_> = results.iter().map(|result| &*result.message).collect();
     output.print_result(&results, &lines.join("\n"))
-}
-
-fn get_unix_time_ms() -> u64 {
-    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 fn create_source(session: &OperatorSession, register: Register) -> TemplateSource<'_> {

@@ -1,10 +1,11 @@
 //! Names a text for the building, and withdraws it.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_log::names::{NameCommand, NameError, NamedTemplate};
 use kvmesh_log::quorum::NoQuorum;
-use kvmesh_log::{Change, EntryId, Key};
+use kvmesh_log::{Change, Entry, EntryId, Value};
 use rand::RngExt;
 use tokio::sync::MappedMutexGuard;
 use tokio::sync::MutexGuard;
@@ -39,8 +40,8 @@ pub struct SavedCommand {
     issued_unix_ms: u64,
     has_read_quorum: bool,
     entry_ids: Vec<EntryId>,
-    /// The key of the last entry.
-    key: Option<Key>,
+    /// That of `name`, unless it was only a file.
+    entry: Option<Arc<Entry>>,
     write_error: Option<std::io::Error>,
 }
 
@@ -106,15 +107,17 @@ impl Names {
         }
     }
 
-    /// Whether a concurrent entry with another value is in effect instead of `command`.
+    /// Whether `command` is not in effect, although no entry of the register supersedes it.
     fn is_outranked(&self, command: &SavedCommand) -> bool {
-        let Some(key) = command.key else {
+        let Some(entry) = &command.entry else {
             return false;
         };
+        let key = entry.body().key;
         self.log().read(|register| {
-            let losing_heads = register.list_heads(&key).iter().skip(1);
-            let mut losing_ids = losing_heads.map(|head| head.id());
-            register.has_conflict(&key) && losing_ids.any(|id| command.entry_ids.contains(&id))
+            let effective = register.get_effective(&key);
+            let is_named = effective.is_some_and(|other| other.body().value != Value::Removed);
+            let mut entries = register.list_entries(&key).iter();
+            is_named != command.is_naming && !entries.any(|other| other.supersedes(entry))
         })
     }
 
@@ -146,7 +149,7 @@ impl Names {
             Err(NameError::UnknownName) if former_name.is_some() => {}
             result => {
                 let change = result?;
-                command.key = change.entries.last().map(|entry| entry.body().key);
+                command.entry = change.entries.last().cloned();
                 self.append_change(&change, command).await?;
             }
         }
@@ -233,7 +236,7 @@ impl SavedCommand {
             issued_unix_ms,
             has_read_quorum,
             entry_ids: Vec::new(),
-            key: None,
+            entry: None,
             write_error: None,
         }
     }

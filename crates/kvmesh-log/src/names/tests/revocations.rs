@@ -1,0 +1,90 @@
+//! The names of a box that is not a member (L52).
+
+use kvmesh_records::Member;
+
+use super::*;
+use crate::templates::sign_name_removal;
+use crate::{InsertError, Insertion};
+
+fn set_membership(register: &mut Register, is_member: bool) {
+    let member = Member {
+        id: create_key_pair(1).public_key(),
+        label: "flat".into(),
+        address: ([127, 0, 0, 1], 1).into(),
+        fingerprint: Default::default(),
+        invitation: PublicKey::default(),
+        protocol_version: 2,
+    };
+    register.set_members(is_member.then(|| Arc::new(member)).into_iter().collect());
+}
+
+fn sign_list(register: &Register, namings: &[&Arc<Entry>]) -> Arc<Entry> {
+    let author = create_key_pair(1).public_key();
+    let ids = namings.iter().map(|naming| naming.id()).collect();
+    sign_kept_names(&create_key_pair(0), register, author, ids, 0, [0; 16]).unwrap()
+}
+
+#[test]
+fn only_listed_names_outlive_a_revocation_in_either_order_of_arrival() {
+    let mut card = Card::new(1);
+    let [soup, cake] = ["soup", "cake"].map(|text| card.name_text(text).unwrap());
+    let list = sign_list(&card.register, &[&soup]);
+    let (mut early, mut late) = (card.register.clone(), card.register.clone());
+    early.extend([list.clone()]);
+    assert!(is_named(&early, "cake"));
+    set_membership(&mut early, false);
+    set_membership(&mut late, false);
+    assert!(late.is_empty());
+    late.extend([list.clone()]);
+    let mut blank = Register::default();
+    set_membership(&mut blank, false);
+    assert!(matches!(
+        blank.insert(soup.clone()),
+        Err(InsertError::UnlistedAuthor(_))
+    ));
+    blank.extend([list, cake, soup]);
+
+    let further_name = card.name_text("tea").unwrap();
+    for mut register in [early, late, blank] {
+        assert_eq!(
+            register.insert(further_name.clone()),
+            Ok(Insertion::Obsolete)
+        );
+        assert!(is_named(&register, "soup"));
+        assert_eq!(register.iter_stored().count(), 2);
+        assert_eq!(register.list_stored_blobs().len(), 1);
+    }
+}
+
+#[test]
+fn kept_name_ends_with_an_unseen_withdrawal_a_removal_or_an_empty_list() {
+    let mut card = Card::new(1);
+    let naming = card.name_text("soup").unwrap();
+    let mut register = card.register.clone();
+    register.extend([sign_list(&register, &[&naming])]);
+    set_membership(&mut register, false);
+    assert!(is_named(&register, "soup"));
+    for entry in [
+        card.withdraw_text("soup").unwrap(),
+        sign_name_removal(&create_key_pair(0), create_template("soup").name()).unwrap(),
+        sign_list(&register, &[]),
+    ] {
+        let mut register = register.clone();
+        register.extend([entry]);
+        assert!(!is_named(&register, "soup"));
+        assert_eq!(register.list_stored_blobs().len(), 0);
+    }
+}
+
+#[test]
+fn stored_name_waits_for_its_authors_membership() {
+    let naming = Card::new(1).name_text("soup").unwrap();
+    let mut register = Register::default();
+    set_membership(&mut register, false);
+    (0..2).for_each(|_| register.restore(naming.clone()));
+    assert_eq!(register.digest(), Register::default().digest());
+    assert_eq!(register.iter_stored().count(), 1);
+    assert_eq!(register.list_stored_blobs().len(), 1);
+    set_membership(&mut register, true);
+    assert!(is_named(&register, "soup"));
+}

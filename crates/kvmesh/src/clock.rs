@@ -1,0 +1,7 @@
+//! The time of the computer that issues a command. A box has no reliable clock of its own.
+
+use std::time::UNIX_EPOCH;
+
+pub fn get_unix_time_ms() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
