@@ -64,6 +64,7 @@ Each file records one design decision: the problem, every option with its number
 
 - [Two signatures on fetched state](trust.md)
 - [Bounding what one member can cost the others](member-limits.md)
+- [TLS without a certificate authority](tls.md)
 - [Encrypting private state](private-state-encryption.md)
 - [Passing untrusted text to llama.cpp's tokenizer](untrusted-prompt-text.md)
 

@@ -10,7 +10,7 @@ use clap::{Args, Parser, Subcommand};
 use kvmesh_net::operator::ChangeError;
 
 use crate::client::ClientOptions;
-use crate::commands::{ask, config, dashboard, doctor, reset, status};
+use crate::commands::{ask, certificate, config, dashboard, doctor, reset, status};
 use crate::config::{Config, DEFAULT_CONFIG_PATH};
 use crate::operator;
 use crate::serve::{Customization, ServeOptions, run_server};
@@ -46,6 +46,8 @@ enum Command {
     Doctor(ClientOptions),
     /// Print a link to the dashboard; with the operator's key, the building view includes usage
     Dashboard(ViewerOptions),
+    /// Print the TLS certificate of this box, for a client that should trust it
+    Certificate(ClientOptions),
     /// Erase the cache and all other traces of use from a stopped box, as at a move-out
     Reset(reset::ResetOptions),
     /// Show or change the configuration of this box
@@ -148,6 +150,7 @@ async fn run_command(
         Command::Status(options) => status::print_status(options, output)?,
         Command::Doctor(options) => return doctor::diagnose_box(&options, output),
         Command::Dashboard(options) => dashboard::print_link(&options, output)?,
+        Command::Certificate(options) => certificate::print_certificate(&options, output)?,
         Command::Reset(options) => reset::reset_box(options, output)?,
         Command::Config(command) => config::run_command(command, output)?,
         Command::Operator(command) => operator::run_command(command, output).await?,

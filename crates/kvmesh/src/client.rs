@@ -1,14 +1,18 @@
 //! The blocking HTTP client through which commands reach a running box.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail};
 use clap::Args;
+use kvmesh_core::identity::NodeId;
 use kvmesh_net::operator::ChangeError;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use ureq::http::{Response, StatusCode, Uri};
+use ureq::unversioned::resolver::DefaultResolver;
+use ureq::unversioned::transport::{Connector, TcpConnector};
 use ureq::{Agent, Body};
 
 use crate::cli::ConfigOptions;
@@ -16,9 +20,12 @@ use crate::config::DEFAULT_HTTP_PORT;
 use crate::data_directory::{DirectoryLock, Endpoint};
 use crate::status::local::{LocalStatus, STATUS_PATH};
 use crate::terminal::sanitize_text;
+use crate::tls::PinningConnector;
+use crate::tls::proof::{PROOF_PATH, ProofVerifier};
 
 /// Of an error whose message says why a saved change is not confirmed.
 pub const UNCONFIRMED_CODE: &str = "unconfirmed";
+const API_KEY_ADVICE: &str = "pass the box's http.api_key as --api-key or in KVMESH_API_KEY";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Until the response's header. A streamed answer may take longer.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -29,7 +36,7 @@ const MAX_RESPONSE_BYTES: u64 = 256 << 20;
 pub struct ClientOptions {
     #[command(flatten)]
     pub config_options: ConfigOptions,
-    /// The box's URL, such as http://192.0.2.7:11435 [default: that of the box on this machine]
+    /// The box's URL, such as https://192.0.2.7:11435 [default: that of the box on this machine]
     #[arg(long, env = "KVMESH_URL", value_parser = parse_url)]
     pub url: Option<String>,
     /// The API key of the box at --url
@@ -46,20 +53,31 @@ pub struct Client {
     pub url: String,
     /// The API key, the owner's token or the operator's.
     pub token: Option<String>,
+    /// The enrolled key that has signed the certificate. `None` without TLS.
+    pub box_id: Option<NodeId>,
     agent: Agent,
+    connector: PinningConnector,
 }
 
-/// Accepts a host without a scheme, and then also without a port.
+/// Accepts a host without a scheme, and then also without a port. Only loopback is reached without
+/// TLS, whatever the scheme: a box serves both on one port, and neighbors may relay the connection.
 fn parse_url(text: &str) -> anyhow::Result<String> {
     // OpenAI's clients are configured with the URL of /v1.
     let text = text.trim().trim_end_matches('/').trim_end_matches("/v1");
     let url: Uri = text.parse()?;
-    match (url.scheme_str(), url.port()) {
-        (Some("http"), _) => Ok(text.to_owned()),
-        (Some(scheme), _) => bail!("a box speaks http, not {scheme}"),
-        (None, Some(_)) => Ok(format!("http://{text}")),
-        (None, None) => Ok(format!("http://{text}:{DEFAULT_HTTP_PORT}")),
-    }
+    let host = url.host().context("the URL has no host")?;
+    let ip = host.trim_matches(['[', ']']).parse::<IpAddr>();
+    let is_loopback = host.eq_ignore_ascii_case("localhost") || ip.is_ok_and(|ip| ip.is_loopback());
+    let (is_tls, default_port) = match url.scheme_str() {
+        Some("https") => (true, 443),
+        Some("http") => (!is_loopback, 80),
+        None => (!is_loopback, DEFAULT_HTTP_PORT),
+        Some(scheme) => bail!("a box speaks https and http, not {scheme}"),
+    };
+    let scheme = if is_tls { "https" } else { "http" };
+    let port = url.port_u16().unwrap_or(default_port);
+    let path = url.path().trim_end_matches('/');
+    Ok(format!("{scheme}://{host}:{port}{path}"))
 }
 
 impl ClientOptions {
@@ -67,7 +85,12 @@ impl ClientOptions {
         if let Some(url) = &self.url {
             // A variable that was set from a file with CRLF ends in a carriage return.
             let api_key = self.api_key.as_deref().map(|key| key.trim().to_owned());
-            return Ok(Client::new(url, api_key));
+            let mut client = Client::new(url, None);
+            if url.starts_with("https:") {
+                client.box_id = Some(client.authenticate_box(api_key.as_deref())?);
+            }
+            client.token = api_key;
+            return Ok(client);
         }
         let data_directory = self.config_options.load_config()?.data_directory;
         let advice = "on a box, start `kvmesh serve` and run this command with sudo or with its --data-directory; \
@@ -94,11 +117,33 @@ impl Client {
             .timeout_connect(Some(CONNECT_TIMEOUT))
             .timeout_recv_response(Some(RESPONSE_TIMEOUT))
             .build();
+        let connector = PinningConnector::new();
+        let connectors = ().chain(TcpConnector::default()).chain(connector.clone());
         Self {
             url: url.trim_end_matches('/').to_owned(),
             token,
-            agent: config.into(),
+            box_id: None,
+            agent: Agent::with_parts(config, connectors, DefaultResolver::default()),
+            connector,
         }
+    }
+
+    /// Sends nothing from which the peer could derive `api_key`.
+    fn authenticate_box(&self, api_key: Option<&str>) -> anyhow::Result<NodeId> {
+        let url = &self.url;
+        let api_key =
+            api_key.with_context(|| format!("{url} needs an API key; {API_KEY_ADVICE}"))?;
+        let (verifier, challenge) = ProofVerifier::start(api_key);
+        let path = format!("{PROOF_PATH}?message={}", hex::encode(challenge.message));
+        let proof = self.get_json(&path)?;
+        let digest = self.connector.get_certificate_digest();
+        verifier
+            .verify(&proof, digest.context("the connection has no certificate")?)
+            .with_context(|| {
+                format!(
+                    "the API key is wrong, or another machine answers at {url}; {API_KEY_ADVICE}"
+                )
+            })
     }
 
     pub fn fetch_status(&self) -> anyhow::Result<LocalStatus> {
@@ -151,17 +196,14 @@ impl Client {
 
     fn check_response(&self, result: Result<Response<Body>, ureq::Error>) -> anyhow::Result<Body> {
         let (parts, mut body) = result
-            .map_err(|error| anyhow!("cannot reach the box at {}: {error}; check that it is running, that the URL has its port (by default {DEFAULT_HTTP_PORT}), and that its http.listen_address accepts this computer", self.url))?
+            .map_err(|error| anyhow!("cannot reach the box at {}: {error}; check that it is running, that the URL has its port (by default {DEFAULT_HTTP_PORT}), that its http.listen_address accepts this computer, and that it runs a later kvmesh than 0.7.0", self.url))?
             .into_parts();
         if parts.status.is_success() {
             return Ok(body);
         }
         let error = body.read_json::<Value>().unwrap_or_default()["error"].clone();
         if parts.status == StatusCode::UNAUTHORIZED {
-            bail!(
-                "{} refused the API key; pass the box's http.api_key as --api-key or in KVMESH_API_KEY",
-                self.url
-            );
+            bail!("{} refused the API key; {API_KEY_ADVICE}", self.url);
         }
         match error.as_str().or(error["message"].as_str()) {
             Some(message) if error["code"] == UNCONFIRMED_CODE => {
@@ -169,6 +211,27 @@ impl Client {
             }
             Some(message) => bail!("{}", sanitize_text(message)),
             None => bail!("{} answered with status {}", self.url, parts.status),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_loopback_is_reached_without_tls() {
+        for (text, expected_url) in [
+            ("http://192.0.2.1:11435/v1/", "https://192.0.2.1:11435"),
+            ("HTTP://box.local", "https://box.local:80"),
+            ("http://127.0.0.1.example:1", "https://127.0.0.1.example:1"),
+            ("192.0.2.1", "https://192.0.2.1:11435"),
+            ("[2001:db8::1]:5", "https://[2001:db8::1]:5"),
+            ("https://127.0.0.1:5", "https://127.0.0.1:5"),
+            ("http://[::1]:5", "http://[::1]:5"),
+            ("localhost", "http://localhost:11435"),
+        ] {
+            assert_eq!(parse_url(text).unwrap(), expected_url);
         }
     }
 }

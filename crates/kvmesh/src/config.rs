@@ -4,6 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
+use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 use kvmesh_engine::EngineProfile;
 pub use kvmesh_llama::{MIN_DEFAULT_CONTEXT_TOKENS, StateFormat};
 use kvmesh_node::Policy;
@@ -61,6 +62,8 @@ pub struct HttpConfig {
     pub listen_address: SocketAddr,
     /// Required unless `listen_address` is a loopback address.
     pub api_key: Option<String>,
+    /// Other machines may use plain HTTP only from these networks. TLS is accepted from all.
+    pub plain_networks: Vec<IpNet>,
     /// Web origins, such as `https://chat.example`, whose pages may call the API.
     pub allowed_origins: Vec<String>,
     /// Names accepted in the `Host` header besides `localhost` and IP addresses.
@@ -152,10 +155,20 @@ impl Default for HttpConfig {
         Self {
             listen_address: (Ipv4Addr::LOCALHOST, DEFAULT_HTTP_PORT).into(),
             api_key: None,
+            plain_networks: vec![Ipv4Net::default().into(), Ipv6Net::default().into()],
             allowed_origins: Vec::new(),
             allowed_hosts: Vec::new(),
             queue_capacity: 16,
         }
+    }
+}
+
+impl HttpConfig {
+    pub fn is_in_plain_networks(&self, ip: IpAddr) -> bool {
+        let ip = ip.to_canonical();
+        self.plain_networks
+            .iter()
+            .any(|network| network.contains(&ip))
     }
 }
 

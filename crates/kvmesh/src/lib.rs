@@ -18,9 +18,11 @@ mod service_access;
 mod shared_texts;
 mod state_format;
 mod status;
+mod swap;
 pub mod template_file;
 mod terminal;
 mod text_file;
+mod tls;
 mod viewer;
 mod wifi;
 

@@ -29,13 +29,14 @@ use crate::api;
 use crate::cli::ConfigOptions;
 use crate::config::{Config, StateFormat, parse_join_address};
 use crate::data_directory::{DirectoryLock, Endpoint, ModelFile, OPERATOR_PATH};
-use crate::http_server::serve_connections;
+use crate::http_server::{HttpServer, serve_connections};
 use crate::model::integrity::verify_model_files;
 use crate::model::load_model;
 use crate::operator::{enrol_from_image, load_join_addresses};
 use crate::state_format::load_default_state_format;
 use crate::status::derive_non_sharing_fingerprint;
 use crate::terminal::Output;
+use crate::tls::ServerCertificate;
 
 /// The key of a box that is not enrolled. It salts the keys of private blocks.
 const LOCAL_KEY_PATH: &str = "state/local-key.v1";
@@ -167,6 +168,9 @@ pub async fn run_server(
         }
     };
     let listener = bind_http_listener(&config).await?;
+    let certificate = ServerCertificate::derive(&services.key_pair, &config.http)
+        .context("cannot create the TLS certificate")?;
+    let tls_router = api::create_tls_router(&certificate, services.key_pair.clone(), &config.http);
     let mut terminate_signal = signal(SignalKind::terminate())?;
     let mut interrupt_signal = signal(SignalKind::interrupt())?;
     is_loading.store(false, Ordering::SeqCst);
@@ -208,18 +212,22 @@ pub async fn run_server(
         )?;
     }
     let shutdown = api::Shutdown::default();
-    let router = shutdown.wrap_router(router);
+    let server = HttpServer {
+        router: shutdown.wrap_router(router.merge(tls_router)),
+        tls_acceptor: certificate.acceptor,
+        config: config.http.clone(),
+    };
     let mut should_restart = false;
     tokio::select! {
-            biased;
-            _ = terminate_signal.recv() => tracing::info!("stopping after SIGTERM"),
-            _ = interrupt_signal.recv() => tracing::info!("stopping after SIGINT"),
-            () = wait_for_mesh_files(&disk, &shutdown), if lacks_mesh => {
+        biased;
+        _ = terminate_signal.recv() => tracing::info!("stopping after SIGTERM"),
+        _ = interrupt_signal.recv() => tracing::info!("stopping after SIGINT"),
+        () = wait_for_mesh_files(&disk, &shutdown), if lacks_mesh => {
             tracing::info!("restarting to join the mesh, because its files are readable again");
-    should_restart = true;
-    }
-            _ = serve_connections(listener, router) => {}
+            should_restart = true;
         }
+        _ = serve_connections(listener, server) => {}
+    }
     shutdown.fail_open_requests().await;
     let flush = async {
         node.flush().await;

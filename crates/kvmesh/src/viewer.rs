@@ -26,7 +26,7 @@ pub struct ViewerOptions {
 impl ViewerOptions {
     /// Returns a client for the building view, and whether it has the operator's grant.
     pub fn connect(&self) -> anyhow::Result<(Client, bool)> {
-        let client = self.client_options.connect()?;
+        let mut client = self.client_options.connect()?;
         let status = client.fetch_status()?;
         let is_enrolled = status.membership.is_some();
         let create_token = || {
@@ -61,7 +61,7 @@ impl ViewerOptions {
             }
             result => result?,
         };
-        let client = Client::new(&client.url, Some(token));
+        client.token = Some(token);
         // The grant's lifetime starts now, even if nobody opens the link.
         client.post_json(GRANT_PATH, &json!({})).with_context(|| {
             format!(

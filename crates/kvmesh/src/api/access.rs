@@ -49,6 +49,23 @@ impl AccessPolicy {
         Digest::compute(format!("kvmesh session {}", self.owner_token).as_bytes())
     }
 
+    /// Returns a warning if plain HTTP is accepted on the mesh's interface, from its network.
+    pub fn describe_plain_exposure(&self) -> Option<String> {
+        let mesh = self.mesh.as_ref()?;
+        let mesh_ip = mesh.get_member(&mesh.local_id())?.address.ip();
+        let listen_address = self.config.listen_address;
+        let is_listening = listen_address.ip().is_unspecified() || listen_address.ip() == mesh_ip;
+        let is_remote = !listen_address.ip().is_loopback();
+        let members = mesh.get_members();
+        let mut member_ips = members.iter().map(|member| member.address.ip());
+        (is_remote && is_listening && member_ips.any(|ip| self.config.is_in_plain_networks(ip))).then(|| {
+            format!(
+                "{listen_address} accepts plain HTTP from the mesh, where neighbors can read the API key and the prompts; \
+                 set http.plain_networks to the flat's own network, such as 192.168.1.0/24, or to nothing"
+            )
+        })
+    }
+
     pub fn identify_caller(&self, headers: &HeaderMap) -> Caller {
         let Some(token) = get_bearer_token(headers) else {
             return Caller::Anonymous;
@@ -102,7 +119,9 @@ impl AccessPolicy {
             return Ok(None);
         };
         let is_same_origin = headers.get(header::HOST).is_some_and(|host| {
-            origin.as_bytes().strip_prefix(b"http://") == Some(host.as_bytes())
+            ["http://", "https://"].iter().any(|scheme| {
+                origin.as_bytes().strip_prefix(scheme.as_bytes()) == Some(host.as_bytes())
+            })
         });
         if is_same_origin {
             Ok(None)

@@ -78,6 +78,7 @@ async fn get_local_status(
         probe,
     );
     status.session_id = Some(server.access_policy.derive_session_id());
+    status.plain_http_warning = server.access_policy.describe_plain_exposure();
     Ok(Json(status))
 }
 

@@ -21,6 +21,7 @@ mod sampling;
 mod schemas;
 mod shutdown;
 mod streaming;
+mod tls;
 mod tool_results;
 mod tools;
 mod unsupported;
@@ -45,6 +46,7 @@ use admission::Admission;
 use error::ApiError;
 pub(crate) use management::{BUILDING_PATH, GRANT_PATH};
 pub use shutdown::Shutdown;
+pub(crate) use tls::{create_plain_refusal_router, create_tls_router};
 
 struct Server {
     node: Node,

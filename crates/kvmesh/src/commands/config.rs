@@ -124,7 +124,7 @@ pub fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<S
         }
         let change = toml::from_str::<Config>(&format!("{key} = {value}")).map_err(|error| {
             anyhow!(
-                "{key}: {} (a switch is true or false, a size is a number of bytes, and an address is an IP address)",
+                "{key}: {} (a switch is true or false, a size is a number of bytes, an address is an IP address, and a network is like 192.168.1.0/24)",
                 error.message()
             )
         })?;

@@ -14,6 +14,7 @@ use crate::operator::check_image_files;
 use crate::service_access::check_model_access;
 use crate::status::local::{LocalStatus, NeighborStatus};
 use crate::status::{Problem, ProblemKind};
+use crate::swap::list_swap_warnings;
 use crate::terminal::{Output, Rows, format_bytes, run_with_progress};
 use crate::wifi::list_wifi_warnings;
 
@@ -22,6 +23,7 @@ pub fn diagnose_box(options: &ClientOptions, output: Output) -> anyhow::Result<E
         Rows::default(),
         json!({"neighbors": [], "flash_free_bytes": null, "warnings": []}),
     );
+    let mut privacy_warnings = Vec::new();
     let mut problems = match diagnose_stopped_box(options)? {
         Some(problem) => vec![problem],
         None => {
@@ -60,6 +62,7 @@ pub fn diagnose_box(options: &ClientOptions, output: Output) -> anyhow::Result<E
                 rows.push("Warning", warning);
             }
             json["warnings"] = json!(warnings);
+            privacy_warnings.extend(status.plain_http_warning);
             status.problems
         }
     };
@@ -69,19 +72,19 @@ pub fn diagnose_box(options: &ClientOptions, output: Output) -> anyhow::Result<E
         let summary = format!("The box cannot use the invitation in its data directory: {error:#}");
         problems.push(Problem::new(ProblemKind::NotEnrolled, summary));
     }
+    // Not problems, because a box works with any of these settings.
+    let mut wifi_warnings = Vec::new();
     if options.url.is_none() {
         problems.extend(check_model_file(
             &options.config_options.load_config()?.data_directory,
         ));
+        privacy_warnings.extend(list_swap_warnings());
+        wifi_warnings = list_wifi_warnings();
     }
-    // Not problems, because a small mesh works with any settings.
-    let wifi_warnings = options
-        .url
-        .as_ref()
-        .map_or_else(list_wifi_warnings, |_| Vec::new());
-    for warning in &wifi_warnings {
+    for warning in privacy_warnings.iter().chain(&wifi_warnings) {
         rows.push("Warning", warning);
     }
+    json["privacy_warnings"] = json!(privacy_warnings);
     json["wifi_warnings"] = json!(wifi_warnings);
     for problem in &problems {
         rows.push("Problem", &problem.message);

@@ -1,6 +1,7 @@
 //! The commands that apply to one box.
 
 pub mod ask;
+pub mod certificate;
 pub mod config;
 pub mod dashboard;
 pub mod doctor;

@@ -35,7 +35,15 @@ impl ChangeTarget for Client {
 
 /// Returns the box's members and entries as they are, which works while its peers are down.
 pub fn fetch_snapshot(client: &Client) -> anyhow::Result<Snapshot> {
-    Ok(block_on(operator::fetch_snapshot(client))?)
+    let snapshot = block_on(operator::fetch_snapshot(client))?;
+    // Otherwise whoever has learned the API key could pass for the box, with its public records.
+    let box_id = snapshot.members_view.box_id;
+    anyhow::ensure!(
+        client.box_id.is_none_or(|id| id == box_id),
+        "the machine at {} has the API key, but not the key of the box {box_id}",
+        client.url
+    );
+    Ok(snapshot)
 }
 
 /// Returns `None` if the box lacks `blob`.

@@ -28,6 +28,8 @@ pub struct LocalStatus {
     /// The operator's link is signed for it, and so expires at a restart. `None` up to 0.6.0.
     pub session_id: Option<Digest>,
     pub problems: Vec<Problem>,
+    /// Present if plain HTTP is accepted from the mesh's network.
+    pub plain_http_warning: Option<String>,
     /// Why the model's state is reused less than fully, if it is.
     pub reuse_limitation: Option<String>,
     #[serde(default)]
@@ -164,6 +166,7 @@ impl LocalStatus {
                 }),
             }),
             session_id: None,
+            plain_http_warning: None,
             problems,
             state_bytes_per_token: node.model_info().state_bytes_per_token,
             uncoded_state_reason: node.model_info().uncoded_state_reason.clone(),

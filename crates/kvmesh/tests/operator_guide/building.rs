@@ -129,8 +129,8 @@ impl Building {
             let url = Endpoint::load(&config.data_directory).map(|endpoint| endpoint.url);
             text = text
                 .replace(
-                    &format!("http://192.0.2.{index}:11435"),
-                    &url.unwrap_or_default(),
+                    &format!("https://192.0.2.{index}:11435"),
+                    &url.unwrap_or_default().replace("http:", "https:"),
                 )
                 .replace(
                     &format!("192.0.2.{index}"),

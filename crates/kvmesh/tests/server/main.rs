@@ -27,5 +27,6 @@ mod shared_texts;
 mod signals;
 mod structured_output;
 mod template_races;
+mod tls;
 mod trust;
 mod waits;
