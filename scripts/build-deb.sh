@@ -60,8 +60,9 @@ work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 root=$work_directory/debian/kvmesh
 install -D --strip --strip-program "$cpu-linux-gnu-strip" "$binary" "$root/usr/bin/kvmesh"
-install -D -t "$root/usr/libexec/kvmesh" packaging/debian/prepare-data-directory
-install -D -m 644 -t "$root/lib/systemd/system" packaging/debian/kvmesh.service
+install -D -t "$root/usr/libexec/kvmesh" packaging/debian/{prepare-data-directory,personalize-card}
+install -D -t "$root/usr/sbin" packaging/debian/kvmesh-prepare-image
+install -D -m 644 -t "$root/lib/systemd/system" packaging/debian/*.service
 install -D -m 644 -t "$root/etc/kvmesh" packaging/debian/kvmesh.toml
 install -D -m 644 -t "$root/usr/share/doc/kvmesh" docs/*.md CHANGELOG.md packaging/debian/copyright
 cat LICENSE-MIT >>"$root/usr/share/doc/kvmesh/copyright"

@@ -29,6 +29,7 @@ case ${1:-} in
     require_command chromium chromium
     require_command jq jq
     require_command shellcheck shellcheck
+    require_command ssh-keygen openssh-client
     ;;
 --package)
     require_command dpkg-shlibdeps dpkg-dev

@@ -39,7 +39,7 @@ prepare_image() {
     assert_json "an answer right after the start" "$(ask_box packaged_box "Room 1 is open.")" '.answer != ""'
     systemctl stop kvmesh
     assert_equal "the result of a stop" success "$(get_unit_property Result)"
-    kvmesh reset --yes
+    kvmesh-prepare-image
 
     kvmesh init
     kvmesh invite invitation --join-address 127.0.0.1:21436
@@ -48,6 +48,7 @@ prepare_image() {
 }
 
 check_first_boot() {
+    [[ $(hostname) = kvmesh-???????? ]] || fail_test "the copy has the host name $(hostname)"
     wait_until systemctl is-active kvmesh
     assert_equal "the label" 4C "$(kvmesh members --json | jq --raw-output '.[].label')"
     assert_equal "copies of the invitation" "" "$(find /boot /var/lib/kvmesh -name '*invitation')"
