@@ -140,7 +140,7 @@ def get_refusal(url: str, route: str, fields: Fields) -> str:
 
 @pytest.mark.parametrize(("route", "name", "value"), list_cases(EFFECTIVE))
 def test_field_changes_the_result(model_url: str, route: str, name: str, value: Any) -> None:
-    fields = PRECONDITIONS.get(name, {})
+    fields = {key: item for key, item in PRECONDITIONS.get(name, {}).items() if (route, key) != (TEXT, "messages")}
     assert get_result(model_url, route, fields | {name: value}) != get_result(model_url, route, fields)
 
 

@@ -35,10 +35,6 @@ fn open_request(test_box: &TestBox, path: &str, body: &Value) -> TcpStream {
 fn every_chat_route_gives_the_same_answer() {
     let test_box = TestBox::start_default();
     let expected_text = test_box.compute_expected_answer("Be brief.", "Hello");
-    let mut request = create_chat_request("Be brief.", "Hello");
-    request["options"] = json!({"num_predict": ANSWER_TOKENS});
-    request["system"] = "Be brief.".into();
-    request["prompt"] = "Hello".into();
     for (path, is_streamed, pointer) in [
         (CHAT_PATH, false, "/choices/0/message/content"),
         (CHAT_PATH, true, "/choices/0/delta/content"),
@@ -47,6 +43,11 @@ fn every_chat_route_gives_the_same_answer() {
         ("/api/generate", false, "/response"),
         ("/api/generate", true, "/response"),
     ] {
+        let mut request = match path {
+            "/api/generate" => json!({"system": "Be brief.", "prompt": "Hello"}),
+            _ => create_chat_request("Be brief.", "Hello"),
+        };
+        request["options"] = json!({"num_predict": ANSWER_TOKENS});
         request["stream"] = is_streamed.into();
         assert_eq!(
             join_text(&test_box.post_json(path, &request).parse_events(), pointer),

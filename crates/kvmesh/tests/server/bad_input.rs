@@ -153,7 +153,10 @@ fn invalid_fields_are_named() {
         ("/api/chat", "format", json!("yaml"), "format is \"yaml\""),
         ("/api/generate", "context", json!([1, 2]), "context"),
     ] {
-        let mut request = create_chat_request("Be brief.", "Hello");
+        let mut request = match path {
+            "/v1/completions" | "/api/generate" => json!({"prompt": "Hello"}),
+            _ => create_chat_request("Be brief.", "Hello"),
+        };
         request[field] = value;
         assert_error(
             &test_box,
