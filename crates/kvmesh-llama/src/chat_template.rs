@@ -7,7 +7,7 @@ use kvmesh_engine::{
 };
 use minijinja::syntax::SyntaxConfig;
 use minijinja::value::{Kwargs, Serde};
-use minijinja::{Environment, Error, ErrorKind};
+use minijinja::{Environment, Error, ErrorKind, State};
 use serde::Serialize;
 use serde_json::{Value, json};
 
@@ -25,25 +25,12 @@ const CHATML_TEMPLATE: &str = "{% for message in messages %}<|im_start|>{{ messa
 const TOOL_INSTRUCTIONS: &str = "To call a function, reply with \
     <tool_call>{\"name\": \"function name\", \"arguments\": {\"parameter\": \"value\"}}</tool_call>";
 const REASONING_END_TAG: &str = "</think>";
-/// Friday, 26 July 2024, the default of Llama 3's templates. The real date would change the start
-/// of every prompt each day.
-const PINNED_DATE_FIELDS: [(&str, &str); 15] = [
-    ("%Y", "2024"),
-    ("%y", "24"),
-    ("%m", "07"),
-    ("%-m", "7"),
-    ("%B", "July"),
-    ("%b", "Jul"),
-    ("%d", "26"),
-    ("%-d", "26"),
-    ("%A", "Friday"),
-    ("%a", "Fri"),
-    ("%F", "2024-07-26"),
-    ("%H", "12"),
-    ("%I", "12"),
-    ("%M", "00"),
-    ("%S", "00"),
-];
+/// Replaces every date. The real one would change the start of each prompt daily, and would differ
+/// between boxes, which have no reliable clock. See `journal/bugs/W74-false-date.md`.
+pub const UNKNOWN_DATE: &str = "unknown";
+const DATE_FUNCTION: &str = "strftime_now";
+/// Llama 3.1's template has a fixed date unless this variable is defined.
+const DATE_VARIABLE: &str = "date_string";
 
 /// Applied to every string from a client before the template sees it.
 pub type EscapeText<'a> = &'a dyn Fn(&str) -> String;
@@ -98,11 +85,20 @@ impl ChatTemplate {
             .set_unknown_method_callback(minijinja_contrib::pycompat::unknown_method_callback);
         environment.add_global("bos_token", bos_text.to_owned());
         environment.add_global("eos_token", eos_text.to_owned());
-        environment.add_function("strftime_now", |format: String| {
-            PINNED_DATE_FIELDS
-                .iter()
-                .fold(format, |text, (field, value)| text.replace(field, value))
-        });
+        environment.add_function(DATE_FUNCTION, |_format: String| UNKNOWN_DATE);
+        environment.add_global(DATE_VARIABLE, UNKNOWN_DATE);
+        // As in Jinja2, text that is no number, such as the date, becomes the default.
+        environment.add_filter(
+            "int",
+            |state: &State,
+             value: &minijinja::Value,
+             default: Option<minijinja::Value>,
+             base,
+             options: Kwargs| {
+                let default = default.or(options.get("default")?).unwrap_or(0.into());
+                minijinja::filters::int(state, value, Some(default), base, options)
+            },
+        );
         environment.add_function("raise_exception", |message: String| {
             Err::<String, _>(Error::new(ErrorKind::InvalidOperation, message))
         });
@@ -281,6 +277,10 @@ impl ChatTemplate {
             .get_template(TEMPLATE_NAME)?
             .render(Serde(variables))
     }
+}
+
+pub fn reads_date(source: &str) -> bool {
+    source.contains(DATE_FUNCTION) || source.contains(DATE_VARIABLE)
 }
 
 /// `{% generation %}` is an extension of Transformers that marks text for training. It becomes a

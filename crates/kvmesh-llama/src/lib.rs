@@ -10,6 +10,7 @@ mod coded_state;
 mod context_length;
 mod ffi;
 mod grammar;
+mod model_files;
 mod plain_text;
 mod probe;
 mod sampler;
@@ -23,9 +24,8 @@ mod tokenizer;
 mod tool_signature;
 mod worker;
 
-use std::fs::File;
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use kvmesh_core::digest::Fingerprint;
@@ -37,6 +37,8 @@ use crate::context_length::{
     read_memory_limit_bytes, select_context_tokens, select_max_fetched_bytes,
 };
 use crate::ffi::Weights;
+use crate::model_files::hash_model_files;
+pub use crate::model_files::list_model_files;
 pub use crate::scorer::Scorer;
 use crate::session::LlamaSession;
 use crate::tokenizer::LlamaTokenizer;
@@ -66,7 +68,7 @@ pub enum StateFormat {
 
 #[derive(Clone, Debug)]
 pub struct LlamaConfig {
-    /// A GGUF file.
+    /// A GGUF file, or the first file of a split model.
     pub model_path: PathBuf,
     /// Limits prompt plus answer. It is reduced to the length that the model was trained for.
     /// The default depends on the model's size and the machine's memory.
@@ -145,9 +147,9 @@ fn load_session(
         reason,
     };
 
-    let file_digest = hash_file(path)?;
+    let file_digest = hash_model_files(path)?;
     let weights = Arc::new(Weights::load(path).map_err(reject_model)?);
-    if hash_file(path)? != file_digest {
+    if hash_model_files(path)? != file_digest {
         return Err(reject_model("it changed while it was loaded".into()));
     }
     let select_default = || {
@@ -194,7 +196,7 @@ fn load_session(
         state_format => create_session(state_format, None)?,
     };
 
-    // The file holds the weights, the tokenizer and the chat template.
+    // The files hold the weights, the tokenizer and the chat template.
     let mut hasher = blake3::Hasher::new_derive_key(FINGERPRINT_CONTEXT);
     hasher
         .update(file_digest.as_bytes())
@@ -205,6 +207,11 @@ fn load_session(
         session.describe_settings(),
     );
     hasher.update(format!("{settings:?}").as_bytes());
+    let metadata = session.weights().read_metadata();
+    // Releases up to 0.7.0 give such a template another date, and so derive other tokens.
+    if chat_template::reads_date(&metadata.chat_template) {
+        hasher.update(chat_template::UNKNOWN_DATE.as_bytes());
+    }
 
     let info = ModelInfo {
         name: path
@@ -212,7 +219,7 @@ fn load_session(
             .unwrap_or_default()
             .to_string_lossy()
             .into_owned(),
-        metadata: session.weights().read_metadata(),
+        metadata,
         fingerprint: Fingerprint(hasher.finalize().into()),
         context_tokens,
         max_snapshot_tokens: match report.state_reuse {
@@ -246,13 +253,4 @@ fn check_range(name: &'static str, value: usize, min: usize, max: usize) -> Resu
         min,
         max,
     })
-}
-
-fn hash_file(path: &Path) -> Result<blake3::Hash, LoadError> {
-    File::open(path)
-        .and_then(|file| Ok(blake3::Hasher::new().update_reader(file)?.finalize()))
-        .map_err(|error| LoadError::Read {
-            path: path.into(),
-            error,
-        })
 }

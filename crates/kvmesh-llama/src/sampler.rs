@@ -14,6 +14,8 @@ pub struct Sampler {
     weights: Arc<Weights>,
     chain: SamplerChain,
     logit_bias: BTreeMap<Token, f32>,
+    /// Sorted.
+    suppressed_tokens: Vec<Token>,
     grammar: Option<Grammar>,
 }
 
@@ -27,10 +29,13 @@ impl Sampler {
         let vocabulary_size = weights.vocabulary_size();
         sampling.check_biased_tokens(vocabulary_size)?;
         let chain = SamplerChain::new(sampling, vocabulary_size);
+        let mut suppressed_tokens = weights.list_suppressed_tokens();
+        suppressed_tokens.sort_unstable();
         Ok(Self {
             weights,
             chain,
             logit_bias: sampling.logit_bias.clone(),
+            suppressed_tokens,
             grammar,
         })
     }
@@ -56,6 +61,8 @@ impl Sampler {
             mask.as_ref().is_none_or(|mask| mask.is_allowed(token))
                 || can_end && self.weights.is_end_of_answer(token)
         });
+        let candidates =
+            candidates.filter(|(token, _)| self.suppressed_tokens.binary_search(token).is_err());
         let add_bias =
             |(token, logit)| (token, logit + self.logit_bias.get(&token).unwrap_or(&0.0));
         let token = self

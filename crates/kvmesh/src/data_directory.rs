@@ -110,6 +110,7 @@ pub struct Endpoint {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct ModelFile {
     pub path: String,
+    /// Includes the further files of a split model.
     pub size_bytes: u64,
 }
 
@@ -118,7 +119,9 @@ impl ModelFile {
     pub(crate) fn inspect_path(path: &Path) -> Option<Self> {
         Some(Self {
             path: std::path::absolute(path).ok()?.to_str()?.to_owned(),
-            size_bytes: path.metadata().ok()?.len(),
+            size_bytes: path
+                .exists()
+                .then(|| crate::model::count_model_bytes(path))?,
         })
     }
 }

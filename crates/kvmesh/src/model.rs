@@ -2,6 +2,7 @@
 
 pub mod integrity;
 
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
@@ -9,7 +10,7 @@ use kvmesh_engine::stand_in::{self, StandInConfig};
 use kvmesh_engine::{EngineProfile, Model, ModelInfo};
 use kvmesh_llama::LlamaConfig;
 
-use crate::config::{Config, StandInSettings};
+use crate::config::{Config, StandInSettings, StateFormat};
 
 pub fn load_model(config: &Config) -> anyhow::Result<Model> {
     let profile = config.lab.engine_profile.unwrap_or_default();
@@ -43,6 +44,22 @@ pub fn load_model(config: &Config) -> anyhow::Result<Model> {
         Some(profile) => kvmesh_engine::throttle_model(model, &profile),
         None => model,
     })
+}
+
+/// The files that the box reads to load the model at `model_path`. They need not exist.
+pub fn list_input_files(model_path: &Path, config: &Config) -> Vec<PathBuf> {
+    let mut paths = kvmesh_llama::list_model_files(model_path);
+    if config.model.state_format.unwrap_or_default() == StateFormat::Coded {
+        paths.push(model_path.with_added_extension("calibration"));
+    }
+    paths
+}
+
+/// The size of all files of the model, or 0 if there is none.
+pub fn count_model_bytes(model_path: &Path) -> u64 {
+    let paths = kvmesh_llama::list_model_files(model_path);
+    let metadata = paths.iter().filter_map(|path| path.metadata().ok());
+    metadata.map(|metadata| metadata.len()).sum()
 }
 
 /// Fails if no prompt could use a template of `token_count` tokens.

@@ -7,7 +7,8 @@ use std::process::Command;
 
 use anyhow::ensure;
 
-use crate::config::{Config, StateFormat};
+use crate::config::Config;
+use crate::model::list_input_files;
 
 const SERVICE_DATA_DIRECTORY: &str = "/var/lib/kvmesh";
 /// By the unit's `ProtectHome` and `PrivateTmp`.
@@ -21,9 +22,7 @@ pub fn check_model_access(config: &Config) -> anyhow::Result<()> {
     let Some((model_path, owner)) = config.model.path.as_ref().zip(owner) else {
         return Ok(());
     };
-    let is_coded = config.model.state_format.unwrap_or_default() == StateFormat::Coded;
-    let calibration_path = is_coded.then(|| model_path.with_added_extension("calibration"));
-    for path in std::iter::once(model_path).chain(&calibration_path) {
+    for path in &list_input_files(model_path, config) {
         // Each start of the service gives it the files in its data directory.
         if !path.is_file()
             || path.canonicalize()?.starts_with(SERVICE_DATA_DIRECTORY)

@@ -22,6 +22,7 @@ pub use allocator::limit_retained_memory;
 pub use cache_kernels::{Rope, convert_to_f16};
 pub use context::{Context, DecodeOutcome, SCRATCH_SEQUENCE};
 pub use sampler_chain::SamplerChain;
+pub use tensors::read_split_count;
 pub use thread_pool::ThreadPool;
 pub use weights::{SpecialToken, Weights};
 

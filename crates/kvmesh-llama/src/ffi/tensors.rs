@@ -1,12 +1,14 @@
 //! The tensors of a GGUF file, and which of their kernels depend on the batch. The rules come from
 //! the source of the pinned llama.cpp revision: see `journal/bugs/W1-load-check.md`.
 
-use std::ffi::CStr;
+use std::ffi::CString;
+use std::os::unix::ffi::OsStrExt;
+use std::path::Path;
 use std::ptr::{NonNull, null_mut};
 
 use llama_cpp_sys_2 as sys;
 
-use super::{copy_string, take_logged_error};
+use super::{copy_string, describe_cpu_features, take_logged_error};
 
 const POSITION_TABLE_NAME: &str = "position_embd.weight";
 /// Their rows are only looked up, or multiplied with a batch's last token alone.
@@ -54,25 +56,56 @@ fn has_analyzed_kernels() -> bool {
     }
 }
 
-pub fn read_tensors(path: &CStr) -> Result<Vec<Tensor>, String> {
-    let parameters = sys::gguf_init_params {
-        no_alloc: true,
-        ctx: null_mut(),
-    };
-    // SAFETY: `path` outlives the call, each index is below the tensor count, a shape has
-    // `GGML_MAX_DIMS` (4) elements, and everything is copied before the header is freed.
-    unsafe {
-        let header = NonNull::new(sys::gguf_init_from_file(path.as_ptr(), parameters));
-        let header = header.ok_or_else(take_logged_error)?.as_ptr();
-        let read_tensor = |index| Tensor {
-            name: copy_string(sys::gguf_get_tensor_name(header, index)).unwrap_or_default(),
-            data_type: sys::gguf_get_tensor_type(header, index),
-            shape: *sys::gguf_get_tensor_ne(header, index).cast(),
+/// The metadata and the tensor descriptions of a GGUF file.
+struct Header(NonNull<sys::gguf_context>);
+
+impl Header {
+    fn read(path: &Path) -> Result<Self, String> {
+        describe_cpu_features();
+        take_logged_error();
+        let path = CString::new(path.as_os_str().as_bytes()).map_err(|error| error.to_string())?;
+        let parameters = sys::gguf_init_params {
+            no_alloc: true,
+            ctx: null_mut(),
         };
-        let tensors = (0..sys::gguf_get_n_tensors(header))
-            .map(read_tensor)
-            .collect();
-        sys::gguf_free(header);
-        Ok(tensors)
+        // SAFETY: `path` outlives the call.
+        let header = unsafe { sys::gguf_init_from_file(path.as_ptr(), parameters) };
+        NonNull::new(header).map(Self).ok_or_else(take_logged_error)
+    }
+}
+
+impl Drop for Header {
+    fn drop(&mut self) {
+        // SAFETY: the header is valid and is not used again.
+        unsafe { sys::gguf_free(self.0.as_ptr()) }
+    }
+}
+
+pub fn read_tensors(path: &Path) -> Result<Vec<Tensor>, String> {
+    let header = Header::read(path)?;
+    let pointer = header.0.as_ptr();
+    // SAFETY: each index is below the tensor count, a shape has `GGML_MAX_DIMS` (4) elements, and
+    // everything is copied before `header` is dropped.
+    unsafe {
+        let read_tensor = |index| Tensor {
+            name: copy_string(sys::gguf_get_tensor_name(pointer, index)).unwrap_or_default(),
+            data_type: sys::gguf_get_tensor_type(pointer, index),
+            shape: *sys::gguf_get_tensor_ne(pointer, index).cast(),
+        };
+        Ok(Vec::from_iter(
+            (0..sys::gguf_get_n_tensors(pointer)).map(read_tensor),
+        ))
+    }
+}
+
+/// Returns `None` if the header is unreadable, or has no `split.count` that llama.cpp accepts.
+pub fn read_split_count(path: &Path) -> Option<u16> {
+    let header = Header::read(path).ok()?;
+    let pointer = header.0.as_ptr();
+    // SAFETY: the key exists and has the requested type when its value is read.
+    unsafe {
+        let index = sys::gguf_find_key(pointer, c"split.count".as_ptr());
+        (index >= 0 && sys::gguf_get_kv_type(pointer, index) == sys::GGUF_TYPE_UINT16)
+            .then(|| sys::gguf_get_val_u16(pointer, index))
     }
 }

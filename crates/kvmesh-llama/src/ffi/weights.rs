@@ -10,7 +10,8 @@ use kvmesh_engine::ModelMetadata;
 use llama_cpp_sys_2 as sys;
 
 use super::tensors::{Tensor, read_tensors};
-use super::{copy_string, describe_cpu_features, take_logged_error};
+use super::{copy_string, take_logged_error};
+use crate::model_files::list_model_files;
 
 unsafe extern "C" {
     /// Defined in `try_tokenize.cpp`.
@@ -47,10 +48,11 @@ pub struct SpecialToken {
 
 impl Weights {
     pub fn load(path: &Path) -> Result<Self, String> {
-        describe_cpu_features();
-        take_logged_error();
+        let mut tensors = Vec::new();
+        for file_path in list_model_files(path) {
+            tensors.extend(read_tensors(&file_path)?);
+        }
         let path = CString::new(path.as_os_str().as_bytes()).map_err(|error| error.to_string())?;
-        let tensors = read_tensors(&path)?;
         // SAFETY: `path` outlives the call, and the model is checked for null before use.
         unsafe {
             let mut parameters = sys::llama_model_default_params();
@@ -92,10 +94,11 @@ impl Weights {
         (self.tensors.iter().find_map(Tensor::count_positions)).unwrap_or(usize::MAX)
     }
 
-    /// See [`Tensor::is_batch_invariant`]. The tensors in a split model's other files are unknown.
+    /// See [`Tensor::is_batch_invariant`].
     pub fn is_batch_invariant(&self, is_padded: bool) -> bool {
-        self.read_metadata_value("split.count").parse().unwrap_or(0) <= 1
-            && (self.tensors.iter()).all(|tensor| tensor.is_batch_invariant(is_padded))
+        self.tensors
+            .iter()
+            .all(|tensor| tensor.is_batch_invariant(is_padded))
     }
 
     pub fn count_bytes(&self) -> u64 {
@@ -197,6 +200,16 @@ impl Weights {
     pub fn is_end_of_answer(&self, token: Token) -> bool {
         // SAFETY: the vocabulary is valid, and the function accepts any token.
         unsafe { sys::llama_vocab_is_eog(self.vocabulary, token as i32) }
+    }
+
+    /// The tokens of `tokenizer.ggml.suppress_tokens`, which must never be sampled.
+    pub fn list_suppressed_tokens(&self) -> Vec<Token> {
+        let mut token_count = 0;
+        // SAFETY: the vocabulary is valid, and the result points to `token_count` tokens.
+        unsafe {
+            let tokens = sys::llama_vocab_get_suppress_tokens(self.vocabulary, &mut token_count);
+            Vec::from_iter((0..token_count as usize).map(|index| *tokens.add(index) as Token))
+        }
     }
 
     /// Omits user-defined whitespace, which is how vocabularies such as Gemma's encode indentation.

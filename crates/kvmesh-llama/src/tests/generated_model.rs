@@ -1,5 +1,7 @@
 //! Writes two-layer GGUF models with random weights and a byte vocabulary.
 
+use std::path::{Path, PathBuf};
+
 use bytes::BufMut;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -50,6 +52,7 @@ pub struct ModelSpec {
     /// The last tokens of the vocabulary, each with its token type.
     pub added_tokens: &'static [(&'static str, i32)],
     pub vocabulary: Vocabulary,
+    pub suppressed_tokens: Vec<i32>,
 }
 
 impl Default for ModelSpec {
@@ -63,12 +66,43 @@ impl Default for ModelSpec {
             extra_token: "ab",
             added_tokens: &[],
             vocabulary: Vocabulary::SentencePiece,
+            suppressed_tokens: Vec::new(),
         }
     }
 }
 
 impl ModelSpec {
     pub fn write_file(&self) -> NamedTempFile {
+        let (metadata, vocabulary_size) = self.create_metadata();
+        let file = NamedTempFile::new().unwrap();
+        std::fs::write(
+            &file,
+            self.encode_file(metadata, self.list_tensors(vocabulary_size)),
+        )
+        .unwrap();
+        file
+    }
+
+    /// The first file has the metadata, and the second one all tensors.
+    pub fn write_split_files(&self, directory: &Path) -> [PathBuf; 2] {
+        let (metadata, vocabulary_size) = self.create_metadata();
+        let tensors = self.list_tensors(vocabulary_size);
+        let tensor_count = tensors.len() as i32;
+        let parts = [(0, metadata, Vec::new()), (1, Metadata::default(), tensors)];
+        parts.map(|(index, mut metadata, tensors)| {
+            metadata.add_key("split.no", 2).put_u16_le(index);
+            metadata.add_key("split.count", 2).put_u16_le(2);
+            metadata
+                .add_key("split.tensors.count", 5)
+                .put_i32_le(tensor_count);
+            let path = directory.join(format!("model-0000{}-of-00002.gguf", index + 1));
+            std::fs::write(&path, self.encode_file(metadata, tensors)).unwrap();
+            path
+        })
+    }
+
+    /// Also returns the vocabulary size.
+    fn create_metadata(&self) -> (Metadata, u32) {
         let mut metadata = Metadata::default();
         metadata.add_string("general.architecture", self.architecture);
         for (key, value) in [
@@ -93,9 +127,11 @@ impl ModelSpec {
                 .put_f32_le(1e-5);
         }
         let vocabulary_size = self.add_tokenizer(&mut metadata);
+        (metadata, vocabulary_size)
+    }
 
+    fn encode_file(&self, metadata: Metadata, tensors: Vec<(String, Vec<u32>)>) -> Vec<u8> {
         let mut rng = StdRng::seed_from_u64(self.seed);
-        let tensors = self.list_tensors(vocabulary_size);
         let mut bytes = b"GGUF\x03\0\0\0".to_vec();
         bytes.put_u64_le(tensors.len() as u64);
         bytes.put_u64_le(metadata.key_count);
@@ -136,9 +172,7 @@ impl ModelSpec {
             data.resize(data.len().next_multiple_of(32), 0);
         }
         bytes.resize(bytes.len().next_multiple_of(32), 0);
-        let file = NamedTempFile::new().unwrap();
-        std::fs::write(&file, [bytes, data].concat()).unwrap();
-        file
+        [bytes, data].concat()
     }
 
     /// Returns the vocabulary size.
@@ -189,6 +223,16 @@ impl ModelSpec {
         metadata
             .add_key("tokenizer.ggml.add_space_prefix", 7)
             .put_u8((self.vocabulary == Vocabulary::SentencePieceWithSpacePrefix).into());
+        if !self.suppressed_tokens.is_empty() {
+            let token_count = self.suppressed_tokens.len();
+            let bytes = metadata.add_array("tokenizer.ggml.suppress_tokens", 5, token_count);
+            bytes.extend(
+                self.suppressed_tokens
+                    .iter()
+                    .copied()
+                    .flat_map(i32::to_le_bytes),
+            );
+        }
         if let Some(template) = self.chat_template {
             metadata.add_string("tokenizer.chat_template", template);
         }
@@ -275,7 +319,7 @@ impl ModelSpec {
     }
 }
 
-/// `value_type` parameters are GGUF's: 4 u32, 5 i32, 6 f32, 7 bool, 8 string, 9 array.
+/// `value_type` parameters are GGUF's: 2 u16, 4 u32, 5 i32, 6 f32, 7 bool, 8 string, 9 array.
 #[derive(Default)]
 struct Metadata {
     key_count: u64,

@@ -5,6 +5,7 @@ mod extreme_input;
 mod generated_calibration;
 pub mod generated_model;
 mod invariance;
+mod model_files;
 mod prompts;
 mod sampling;
 mod special_tokens;

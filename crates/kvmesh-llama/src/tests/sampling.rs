@@ -180,3 +180,23 @@ fn interleaved_answers_each_follow_their_own_grammar() {
         [b"\"abc\"", b"\"abc\"", b"\"xyz\""]
     );
 }
+
+#[test]
+fn suppressed_token_is_never_sampled() {
+    let generate_first_token = |suppressed_tokens, sampling: &Sampling| {
+        let spec = ModelSpec {
+            suppressed_tokens,
+            ..ModelSpec::default()
+        };
+        let (_, _, mut session) = load_test_model(spec.write_file().path());
+        session.set_sampling(sampling).unwrap();
+        super::prefill_tokens(&mut session, &[1, 50]);
+        session.generate_token().unwrap().unwrap().token
+    };
+    let sampling = Sampling {
+        logit_bias: [(70, 100.0), (71, 50.0)].into(),
+        ..Sampling::default()
+    };
+    assert_eq!(generate_first_token(vec![], &sampling), 70);
+    assert_eq!(generate_first_token(vec![90, 80, 70], &sampling), 71);
+}

@@ -99,9 +99,8 @@ pub async fn create_router(
         model_size_bytes: config
             .model
             .path
-            .as_ref()
-            .and_then(|path| path.metadata().ok())
-            .map_or(0, |metadata| metadata.len()),
+            .as_deref()
+            .map_or(0, crate::model::count_model_bytes),
         start_time: read_wall_clock(),
     });
     let generation_router = openai::create_generation_router()

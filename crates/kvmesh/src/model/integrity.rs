@@ -12,7 +12,7 @@ use kvmesh_core::digest::Digest;
 use kvmesh_platform::{Disk, HeaderOrder, StateFile};
 use serde::{Deserialize, Serialize};
 
-use crate::config::{Config, StateFormat};
+use crate::config::Config;
 
 const RECORD_FILE: StateFile = StateFile {
     path: "checksums/model-files",
@@ -62,10 +62,7 @@ pub async fn verify_model_files(config: &Config, disk: &dyn Disk) -> anyhow::Res
     let (None, Some(model_path)) = (&config.lab.stand_in, &config.model.path) else {
         return Ok(());
     };
-    let mut paths = vec![std::path::absolute(model_path)?];
-    if config.model.state_format.unwrap_or_default() == StateFormat::Coded {
-        paths.push(paths[0].with_added_extension("calibration"));
-    }
+    let paths = super::list_input_files(&std::path::absolute(model_path)?, config);
     let mut saved_records: BTreeMap<String, FileRecord> = match RECORD_FILE.try_load(disk).await {
         Ok(records) => records.unwrap_or_default(),
         Err(error) => {
@@ -151,6 +148,38 @@ async fn changed_content_is_refused_unless_the_file_was_written() {
             assert_eq!(result.is_ok(), is_accepted, "{name}: {content} {time_s}");
         }
     }
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn damage_in_a_later_file_of_a_split_model_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = kvmesh_platform::os::OsDisk::new(directory.path());
+    let first_path = directory.path().join("model-00001-of-00002.gguf");
+    let second_path = directory.path().join("model-00002-of-00002.gguf");
+    // GGUF version 3, no tensors, and one key of type u16.
+    let counts = [0_u64, 1, "split.count".len() as u64].map(u64::to_le_bytes);
+    let header = [
+        b"GGUF\x03\0\0\0",
+        counts.as_flattened(),
+        b"split.count\x02\0\0\0\x02\0",
+    ];
+    std::fs::write(&first_path, header.concat()).unwrap();
+    let mut config = Config::default();
+    config.model.path = Some(first_path);
+    let mut results = Vec::new();
+    for content in ["first", "firsu"] {
+        std::fs::write(&second_path, content).unwrap();
+        let file = File::open(&second_path).unwrap();
+        file.set_modified(std::time::UNIX_EPOCH).unwrap();
+        results.push(verify_model_files(&config, &disk).await);
+    }
+    assert!(results[0].is_ok());
+    let error = results[1].as_ref().unwrap_err().to_string();
+    assert!(
+        error.contains("00002-of-00002.gguf seems damaged"),
+        "{error}"
+    );
 }
 
 #[cfg(test)]
