@@ -109,12 +109,12 @@ fn raw_prompt_keeps_its_control_tokens() {
 }
 
 #[test]
-fn template_date_is_pinned() {
+fn template_date_is_unknown() {
     let template =
         "{{ bos_token }}{{ strftime_now('%d %b %Y') }} {{ messages[0].content.strip() }}";
     assert_eq!(
         render_prompt(Some(template), &create_chat(" Rules ", "")),
-        "[1]26 Jul 2024 Rules"
+        "[1]unknown Rules"
     );
 }
 
