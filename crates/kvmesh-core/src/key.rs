@@ -65,6 +65,17 @@ impl From<PrivateSalt> for Arc<OnceLock<PrivateSalt>> {
     }
 }
 
+/// Chosen by a client. A prompt reuses only the private state of prompts with the same value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CacheSalt(pub [u8; 16]);
+
+impl CacheSalt {
+    pub fn derive(text: &str) -> Self {
+        let key = blake3::derive_key("kvmesh cache salt 1", text.as_bytes());
+        Self(*key.first_chunk().expect("a key has 32 bytes"))
+    }
+}
+
 /// The position of a block in the key chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct BlockId {
@@ -120,6 +131,14 @@ impl BlockId {
         let mut id = Self::derive(parent, index, tokens, Some(&PrivateSalt([0; 32])));
         *id.key.0.last_chunk_mut().expect("a key has 32 bytes") = PROVISIONAL_KEY_SUFFIX;
         id
+    }
+
+    /// The ID of this private block for the prompts with `salt`. A provisional ID stays provisional.
+    pub fn with_cache_salt(mut self, salt: CacheSalt) -> Self {
+        let hash = blake3::keyed_hash(&self.key.0, &salt.0);
+        let byte_count = self.key.0.len() - PROVISIONAL_KEY_SUFFIX.len();
+        self.key.0[..byte_count].copy_from_slice(&hash.as_bytes()[..byte_count]);
+        self
     }
 
     pub fn is_provisional(&self) -> bool {

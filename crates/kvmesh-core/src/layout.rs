@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use crate::Token;
 use crate::digest::Fingerprint;
 use crate::identity::KeyPair;
-use crate::key::{BLOCK_TOKENS, BlockId, BlockKey, KeyHash, PrivateSalt, Scope};
+use crate::key::{BLOCK_TOKENS, BlockId, BlockKey, CacheSalt, KeyHash, PrivateSalt, Scope};
 
 /// What, besides tokens, determines a box's block keys.
 #[derive(Clone)]
@@ -53,6 +53,8 @@ pub struct Boundaries {
     /// Ignored unless it exceeds `published`.
     pub marked: usize,
     pub preamble: usize,
+    /// Separates the state after the shared tokens from that of prompts with another value.
+    pub cache_salt: Option<CacheSalt>,
 }
 
 impl Boundaries {
@@ -130,14 +132,19 @@ impl Layout {
             return derive_id(None);
         }
         if let Some(legacy_keys) = &self.key_space.legacy_keys
+            && self.boundaries.cache_salt.is_none()
             && let id = derive_id(Some(&legacy_keys.salt))
             && legacy_keys.saved_keys.contains(&id.key)
         {
             return id;
         }
-        match self.key_space.salt.get() {
+        let id = match self.key_space.salt.get() {
             None => BlockId::derive_provisional(parent, index, tokens),
             salt => derive_id(salt),
+        };
+        match self.boundaries.cache_salt {
+            Some(salt) => id.with_cache_salt(salt),
+            None => id,
         }
     }
 
@@ -245,6 +252,7 @@ mod tests {
         published: 300,
         marked: 520,
         preamble: 800,
+        cache_salt: None,
     };
 
     #[test]
@@ -291,6 +299,30 @@ mod tests {
         }
         let chain = derive_shared_chain(&Fingerprint([1; 32]), &left.tokens()[..520]);
         assert_eq!(left.list_template_blocks(), chain[1..]);
+    }
+
+    #[test]
+    fn cache_salt_changes_exactly_the_private_keys() {
+        let list_blocks = |text: Option<&str>| {
+            let cache_salt = text.map(CacheSalt::derive);
+            create_layout(
+                1,
+                1,
+                Boundaries {
+                    cache_salt,
+                    ..BOUNDARIES
+                },
+            )
+            .list_blocks()
+        };
+        assert_eq!(list_blocks(Some("a")), list_blocks(Some("a")));
+        for other_text in [None, Some("b")] {
+            for (left, right) in list_blocks(Some("a")).iter().zip(list_blocks(other_text)) {
+                assert_eq!(left.key == right.key, left.scope == Scope::Shared);
+            }
+        }
+        let id = BlockId::derive_provisional(BlockKey([1; 32]), 0, &[1]);
+        assert!(id.with_cache_salt(CacheSalt::derive("a")).is_provisional());
     }
 
     #[test]

@@ -28,6 +28,7 @@ fn generate_position() -> impl Strategy<Value = usize> {
 fn generate_boundaries() -> impl Strategy<Value = Boundaries> {
     let position = || prop_oneof![1 => Just(0), 3 => generate_position()];
     (position(), position(), position()).prop_map(|(published, marked, preamble)| Boundaries {
+        cache_salt: None,
         published,
         marked,
         preamble,

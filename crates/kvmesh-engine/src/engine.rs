@@ -157,6 +157,8 @@ pub struct GeneratedToken {
     pub token: Token,
     /// May end inside a UTF-8 character.
     pub text: Bytes,
+    /// The spelling of a control token, which has no `text`. Only stop sequences match it.
+    pub control_text: Option<String>,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -14,8 +14,8 @@ pub use engine::{
 };
 pub use profile::{EngineProfile, ProfileError};
 pub use prompt::{
-    EncodedPrompt, Message, Prompt, PromptError, REASONING_TAGS, Role, Tokenizer, ToolCall,
-    split_answer_prefix, split_at_tool_offset,
+    EncodedPrompt, Message, Prompt, PromptChange, PromptError, REASONING_TAGS, Role, Tokenizer,
+    ToolCall, split_answer_prefix, split_at_tool_offset,
 };
 pub use reference::{ReferenceError, generate_uncached};
 pub use snapshot::{Snapshot, StateCopy};

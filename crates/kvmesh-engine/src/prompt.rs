@@ -98,6 +98,17 @@ pub struct EncodedPrompt {
     /// The number of leading tokens that the same client's next prompt probably repeats: those of
     /// the system message and the tools. It only chooses what to cache.
     pub preamble_token_count: usize,
+    pub changes: Vec<PromptChange>,
+}
+
+/// A difference between a client's prompt and what the model reads. The response reports it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PromptChange {
+    /// Each tool is described in one line, because its definition left no room in the context.
+    ToolsShortened,
+    /// A control character that the vocabulary lacks is replaced with its symbol.
+    ControlCharactersReplaced,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -164,6 +164,11 @@ impl ChatTemplate {
         Ok(template)
     }
 
+    /// If so, [`ToolStyle`] has no effect.
+    pub fn supports_tools(&self) -> bool {
+        self.supports_tools
+    }
+
     fn render_probe(&self, messages: &[Message], tools: &[Value]) -> Result<String, Error> {
         self.render_escaped(messages.to_vec(), tools, ToolStyle::default(), "", &[])
     }

@@ -377,9 +377,16 @@ impl LlamaSession {
             ));
         };
         self.pending_token = sampler.sample_token(logits)?;
-        Ok(self.pending_token.map(|token| GeneratedToken {
-            token,
-            text: self.weights.get_answer_bytes(token).into(),
+        Ok(self.pending_token.map(|token| {
+            let text = self.weights.get_answer_bytes(token);
+            let control_text = text.is_empty().then(|| {
+                String::from_utf8_lossy(&self.weights.get_token_bytes(token, true)).into_owned()
+            });
+            GeneratedToken {
+                token,
+                text: text.into(),
+                control_text,
+            }
         }))
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kvmesh_core::Token;
 use kvmesh_core::layout::count_common_tokens;
-use kvmesh_engine::{EncodedPrompt, Message, Prompt, PromptError, Role, Tokenizer};
+use kvmesh_engine::{EncodedPrompt, Message, Prompt, PromptChange, PromptError, Role, Tokenizer};
 use serde_json::Value;
 
 use crate::chat_template::{ChatTemplate, ToolStyle};
@@ -60,7 +60,7 @@ impl LlamaTokenizer {
         messages: &[Message],
         tools: &[Value],
         tool_style: ToolStyle,
-    ) -> Result<Vec<Token>, PromptError> {
+    ) -> Result<EncodedPrompt, PromptError> {
         let text = (self
             .template
             .render_with_tool_style(messages, tools, tool_style, &|text| {
@@ -71,7 +71,11 @@ impl LlamaTokenizer {
                 "the model's chat template rejects these messages: {error}"
             ))
         })?;
-        self.tokenize_escaped(&text)
+        let mut encoded = self.tokenize_escaped(&text)?;
+        if tool_style.uses_signatures {
+            encoded.changes.push(PromptChange::ToolsShortened);
+        }
+        Ok(encoded)
     }
 
     /// Returns each run of plain text, unescaped, with the special token that follows it.
@@ -92,7 +96,8 @@ impl LlamaTokenizer {
         parts
     }
 
-    fn tokenize_escaped(&self, text: &str) -> Result<Vec<Token>, PromptError> {
+    /// The result has no preamble.
+    fn tokenize_escaped(&self, text: &str) -> Result<EncodedPrompt, PromptError> {
         let context_tokens = self.context_tokens;
         let (byte_count, max_bytes) = (
             unescape_text(text).len(),
@@ -103,7 +108,8 @@ impl LlamaTokenizer {
                 "the prompt has {byte_count} bytes, but a context of {context_tokens} tokens allows at most {max_bytes}"
             )));
         }
-        let parts = self.split_escaped(&self.text_encoder.replace_missing_controls(text));
+        let replaced_text = self.text_encoder.replace_missing_controls(text);
+        let parts = self.split_escaped(&replaced_text);
         let segment_lists: Vec<_> = (parts.iter())
             .map(|(text, _)| self.text_encoder.split_text(text))
             .collect();
@@ -127,7 +133,12 @@ impl LlamaTokenizer {
         if tokens.is_empty() {
             return Err(PromptError("the prompt has no tokens".into()));
         }
-        Ok(tokens)
+        let change = (replaced_text != text).then_some(PromptChange::ControlCharactersReplaced);
+        Ok(EncodedPrompt {
+            tokens,
+            preamble_token_count: 0,
+            changes: Vec::from_iter(change),
+        })
     }
 }
 
@@ -139,13 +150,7 @@ impl Tokenizer for LlamaTokenizer {
     ) -> Result<EncodedPrompt, PromptError> {
         match prompt {
             // The client has applied a template itself, so special tokens are recognized.
-            Prompt::Raw(text) => {
-                let tokens = self.tokenize_escaped(&quote_text(text))?;
-                Ok(EncodedPrompt {
-                    tokens,
-                    preamble_token_count: 0,
-                })
-            }
+            Prompt::Raw(text) => self.tokenize_escaped(&quote_text(text)),
             Prompt::Chat { messages, tools } => {
                 let mut preamble: Vec<_> = messages
                     .iter()
@@ -157,26 +162,23 @@ impl Tokenizer for LlamaTokenizer {
                     offset: tool_offset,
                     uses_signatures: false,
                 };
-                let mut preamble_tokens = self.encode_chat(&preamble, tools, tool_style);
-                let mut tokens = self.encode_chat(messages, tools, tool_style);
+                let mut encoded_preamble = self.encode_chat(&preamble, tools, tool_style);
+                let mut encoded = self.encode_chat(messages, tools, tool_style);
                 // The style ignores the turns while they fit, so that a conversation keeps its prefix.
                 let max_count = self.context_tokens as f64 * (1.0 - MIN_CONVERSATION_SHARE);
-                let fits = |tokens: &Vec<Token>| tokens.len() as f64 <= max_count;
+                let fits = |encoded: &EncodedPrompt| encoded.tokens.len() as f64 <= max_count;
                 let has_room =
-                    preamble_tokens.as_ref().is_ok_and(fits) && tokens.as_ref().is_ok_and(fits);
-                if !tools.is_empty() && !has_room {
+                    encoded_preamble.as_ref().is_ok_and(fits) && encoded.as_ref().is_ok_and(fits);
+                if !tools.is_empty() && !has_room && !self.template.supports_tools() {
                     tool_style.uses_signatures = true;
-                    preamble_tokens = self.encode_chat(&preamble, tools, tool_style);
-                    tokens = self.encode_chat(messages, tools, tool_style);
+                    encoded_preamble = self.encode_chat(&preamble, tools, tool_style);
+                    encoded = self.encode_chat(messages, tools, tool_style);
                 }
-                let tokens = tokens?;
-                let preamble_token_count = preamble_tokens.map_or(0, |other_tokens| {
-                    count_common_tokens(&tokens, &other_tokens)
+                let mut encoded = encoded?;
+                encoded.preamble_token_count = encoded_preamble.map_or(0, |other| {
+                    count_common_tokens(&encoded.tokens, &other.tokens)
                 });
-                Ok(EncodedPrompt {
-                    tokens,
-                    preamble_token_count,
-                })
+                Ok(encoded)
             }
         }
     }
@@ -191,6 +193,7 @@ impl Tokenizer for LlamaTokenizer {
                 &[],
                 ToolStyle::default(),
             )
+            .map(|encoded| encoded.tokens)
         };
         // Merges stay within a word, so only the tokens of the last word can change. The probes
         // cover tokenizers for which that does not hold.

@@ -156,6 +156,7 @@ async fn answer_prompt(node: &Node, start_index: &str) -> Result<()> {
             ],
             tools: Vec::new(),
         },
+        cache_salt: None,
         sampling: Sampling::default(),
         max_tokens: Some(8),
         is_streamed: true,

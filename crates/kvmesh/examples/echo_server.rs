@@ -112,6 +112,7 @@ impl Engine for EchoEngine {
             byte => Ok(byte.map(|byte| GeneratedToken {
                 token: byte.into(),
                 text: vec![byte].into(),
+                control_text: None,
             })),
         }
     }

@@ -364,6 +364,10 @@ impl Engine for StandInEngine {
         self.answer.token_count += 1;
         self.answer.pending_token = Some(token);
         let text = text.into();
-        Ok(Some(GeneratedToken { token, text }))
+        Ok(Some(GeneratedToken {
+            token,
+            text,
+            control_text: None,
+        }))
     }
 }

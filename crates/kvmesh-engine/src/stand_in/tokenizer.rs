@@ -86,6 +86,7 @@ impl Tokenizer for WordTokenizer {
             }
         }
         Ok(EncodedPrompt {
+            changes: Vec::new(),
             tokens,
             preamble_token_count,
         })

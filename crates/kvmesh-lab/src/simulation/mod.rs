@@ -262,6 +262,7 @@ impl Cluster for SimulatedCluster {
         let request = CompletionRequest {
             prompt: request.to_prompt(),
             shared_prefix_bytes: request.shared_prefix_bytes,
+            cache_salt: None,
             sampling: Sampling::default(),
             max_tokens: Some(request.max_tokens),
             is_streamed: true,
@@ -281,6 +282,7 @@ impl Cluster for SimulatedCluster {
                     first_token_time.get_or_insert_with(Instant::now);
                     text.extend_from_slice(&token);
                 }
+                Some(CompletionEvent::ControlToken(_)) => {}
                 Some(CompletionEvent::Finished(_)) => break,
                 Some(CompletionEvent::Failed(error)) => return Err(error.into()),
                 None => bail!("node {node} ended the completion without a result"),

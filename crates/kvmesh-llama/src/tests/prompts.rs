@@ -1,7 +1,7 @@
 //! Chat templates and tokenization.
 
 use kvmesh_core::Token;
-use kvmesh_engine::{Message, Prompt, Role, Tokenizer, ToolCall};
+use kvmesh_engine::{Message, Prompt, PromptChange, Role, Tokenizer, ToolCall};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -460,6 +460,51 @@ fn reasoning_effort_is_none_if_the_template_has_that_level() {
         assert_eq!(
             render_prompt(Some(template.leak()), &create_conversation(&[Role::User])),
             expected
+        );
+    }
+}
+
+#[test]
+fn template_gets_no_date() {
+    for (template, expected_text) in [
+        ("{{ strftime_now('%A, %e %B %Y') }}", "unknown"),
+        // As in Llama 3.1's template.
+        (
+            "{% if date_string is not defined %}{% set date_string = '26 Jul 2024' %}{% endif %}{{ date_string }}",
+            "unknown",
+        ),
+        (
+            "{{ strftime_now('%d') | int }} {{ '7' | int }} {{ 'a' | int(3) }}",
+            "0 7 3",
+        ),
+    ] {
+        let template = format!("{template}{{{{ messages[0].content }}}}").leak();
+        let text = render_prompt(Some(template), &create_chat(".", ""));
+        assert_eq!(text.trim_end(), format!("[1]{expected_text}."));
+    }
+}
+
+#[test]
+fn shortened_tools_are_reported() {
+    let native_template = "{% for message in messages %}{{ message.content }}{% endfor %}\
+        {% if tools %}{{ tools | tojson }}<tool_call>\"arguments\"{% endif %}";
+    for (chat_template, sentence_count, expected_changes) in [
+        (None, 10, vec![]),
+        (None, 300, vec![PromptChange::ToolsShortened]),
+        (Some(native_template), 300, vec![]),
+    ] {
+        let spec = ModelSpec {
+            chat_template,
+            ..ModelSpec::default()
+        };
+        let (_, tokenizer, _) = load_test_model(spec.write_file().path());
+        let mut prompt = create_chat("Rules.", "Light");
+        if let Prompt::Chat { tools, .. } = &mut prompt {
+            tools.push(json!({"name": "end", "description": "More. ".repeat(sentence_count)}));
+        }
+        assert_eq!(
+            tokenizer.encode_prompt(&prompt).unwrap().changes,
+            expected_changes
         );
     }
 }

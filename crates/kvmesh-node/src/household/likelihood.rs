@@ -79,7 +79,7 @@ impl Household {
         for (layout, _) in &candidates {
             let saving = estimate_saving(ReusablePrefix {
                 tokens: &layout.tokens()[..self.cache.find_cached_end(layout, 0)],
-                shared_token_count: layout.boundaries().count_shared_tokens(),
+                boundaries: layout.boundaries(),
             });
             if saving > best.0 {
                 best = (saving, Some(*layout));

@@ -11,10 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use derive_new::new;
-use kvmesh_core::Token;
 use kvmesh_core::budget::Budget;
 use kvmesh_core::codec::{decode, encode};
-use kvmesh_core::key::BlockId;
+use kvmesh_core::key::{BlockId, CacheSalt};
 use kvmesh_core::layout::{Boundaries, Layout, count_common_tokens};
 use kvmesh_engine::{Message, Prompt, Role, ToolCall, split_answer_prefix};
 use kvmesh_platform::{commit_file, retry_until_success};
@@ -83,11 +82,13 @@ pub struct Household {
 }
 
 impl Household {
-    /// The length of the longest recent conversation that `tokens` continue.
-    pub fn count_continued_tokens(&self, tokens: &[Token]) -> usize {
+    /// The length of the longest recent conversation that `layout` continues.
+    pub fn count_continued_tokens(&self, layout: &Layout) -> usize {
         (self.state.lock().conversations.iter())
-            .map(|conversation| conversation.next_turn.layout.tokens())
-            .filter(|prefix| tokens.starts_with(prefix))
+            .map(|conversation| &conversation.next_turn.layout)
+            .filter(|prefix| prefix.boundaries().cache_salt == layout.boundaries().cache_salt)
+            .map(|prefix| prefix.tokens())
+            .filter(|prefix| layout.tokens().starts_with(prefix))
             .fold(0, |count, prefix| count.max(prefix.len()))
     }
 
@@ -135,6 +136,7 @@ impl Household {
         };
         let answer = String::from_utf8_lossy(&job.state.answer);
         let shared_prefix_bytes = job.shared_prefix_bytes;
+        let cache_salt = job.layout.boundaries().cache_salt;
         if self.env.key_space.alignment_tokens == usize::MAX {
             return;
         }
@@ -150,10 +152,20 @@ impl Household {
             };
             let answer = Message::new(Role::Assistant, format!("{answer_prefix}{answer}"));
             let messages = [history, &[answer, Message::new(Role::User, "")]].concat();
-            self.lay_out_until_message_end(&messages, open_index, tools, shared_prefix_bytes)
+            self.lay_out_until_message_end(
+                &messages,
+                open_index,
+                tools,
+                shared_prefix_bytes,
+                cache_salt,
+            )
         });
         let mut state = self.state.lock();
-        if (prefix.text.is_some() || !tools.is_empty()) && state.prefixes.record_use(prefix) {
+        // A prefix is rebuilt without a salt, which would expose it to other clients.
+        if cache_salt.is_none()
+            && (prefix.text.is_some() || !tools.is_empty())
+            && state.prefixes.record_use(prefix)
+        {
             self.prefixes_changed.notify_one();
         }
         if let Some(layout) = next_turn.flatten() {
@@ -269,7 +281,7 @@ impl Household {
             marked_bytes => base_text.len() + marked_bytes,
         };
         let tools: Vec<_> = serde_json::from_str(&prefix.tools).ok()?;
-        self.lay_out_until_message_end(&messages, last_index, &tools, shared_prefix_bytes)
+        self.lay_out_until_message_end(&messages, last_index, &tools, shared_prefix_bytes, None)
     }
 
     /// Lays out the tokens that stay the same however `messages[index]` continues.
@@ -279,6 +291,7 @@ impl Household {
         index: usize,
         tools: &[serde_json::Value],
         shared_prefix_bytes: usize,
+        cache_salt: Option<CacheSalt>,
     ) -> Option<Layout> {
         let lay_out_variant = |continuation| {
             let (mut messages, tools) = (messages.to_vec(), tools.to_vec());
@@ -295,6 +308,7 @@ impl Household {
         let boundaries = layout.boundaries();
         let boundaries = Boundaries {
             preamble: boundaries.preamble.min(end),
+            cache_salt,
             ..boundaries
         };
         Some(Layout::new(

@@ -189,7 +189,7 @@ impl PromptRunner {
                 preemptor = self.work.find_preemptor(
                     ReusablePrefix {
                         tokens: &tokens[..position],
-                        shared_token_count: job.layout.boundaries().count_shared_tokens(),
+                        boundaries: job.layout.boundaries(),
                     },
                     progress,
                     started_at,
@@ -277,7 +277,10 @@ impl PromptRunner {
             };
             job.state.generated_tokens += 1;
             job.state.answer.extend(&generated.text);
-            job.send_event(CompletionEvent::Token(generated.text));
+            job.send_event(match generated.control_text {
+                Some(text) => CompletionEvent::ControlToken(text),
+                None => CompletionEvent::Token(generated.text),
+            });
             if job.state.generated_tokens == 1 {
                 // Lets the first token leave before the export.
                 tokio::task::yield_now().await;

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kvmesh_engine::{EngineError, Prompt, PromptError, Sampling};
+use kvmesh_core::key::CacheSalt;
+use kvmesh_engine::{EngineError, Prompt, PromptChange, PromptError, Sampling};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio_util::sync::DropGuard;
@@ -15,6 +16,7 @@ pub struct CompletionRequest {
     pub prompt: Prompt,
     /// Marks this many leading bytes of the first system message as shareable. 0 marks nothing.
     pub shared_prefix_bytes: usize,
+    pub cache_salt: Option<CacheSalt>,
     pub sampling: Sampling,
     /// Generation also ends when the context is full.
     pub max_tokens: Option<usize>,
@@ -62,6 +64,8 @@ pub enum CompletionEvent {
     Prefilled(TokenSources),
     /// One token's text. It may end inside a UTF-8 character.
     Token(Bytes),
+    /// A token that adds no text to the answer, with its spelling.
+    ControlToken(String),
     /// The last event of an answer.
     Finished(FinishReason),
     /// The last event of a failure.
@@ -93,6 +97,7 @@ pub enum SubmitError {
 /// A queued or running request. Dropping it cancels the request.
 pub struct Completion {
     pub monitor: Arc<PromptMonitor>,
+    pub prompt_changes: Vec<PromptChange>,
     pub(crate) events: mpsc::UnboundedReceiver<CompletionEvent>,
     pub(crate) _cancel_on_drop: DropGuard,
 }

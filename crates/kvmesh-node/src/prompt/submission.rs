@@ -36,9 +36,11 @@ impl Submitter {
         let marked_text = self
             .templates
             .find_marked_text(&request.prompt, request.shared_prefix_bytes)?;
-        let layout = self
-            .templates
-            .lay_out_prompt(&request.prompt, request.shared_prefix_bytes)?;
+        let (layout, prompt_changes) = self.templates.lay_out_salted_prompt(
+            &request.prompt,
+            request.shared_prefix_bytes,
+            request.cache_salt,
+        )?;
         let free_tokens = self.env.model_info.context_tokens - layout.tokens().len();
         let template = self.templates.find_template(&layout, marked_text);
         let (events, receiver) = mpsc::unbounded_channel();
@@ -77,7 +79,7 @@ impl Submitter {
             prompt: request.prompt,
             shared_prefix_bytes: request.shared_prefix_bytes,
             sampling: request.sampling,
-            continued_tokens: self.household.count_continued_tokens(fetch.layout.tokens()),
+            continued_tokens: self.household.count_continued_tokens(&fetch.layout),
             state: JobState::default(),
             max_tokens: request.max_tokens.unwrap_or(usize::MAX).min(free_tokens),
             is_streamed: request.is_streamed,
@@ -93,6 +95,7 @@ impl Submitter {
         self.env.platform.spawn(fetch.run());
         Ok(Completion {
             monitor,
+            prompt_changes,
             events: receiver,
             _cancel_on_drop: cancellation.drop_guard(),
         })

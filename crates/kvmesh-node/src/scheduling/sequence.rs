@@ -65,18 +65,23 @@ struct AnswerTokens {
 pub struct ReusablePrefix<'a> {
     pub tokens: &'a [Token],
     /// Of the job that computed `tokens`.
-    pub shared_token_count: usize,
+    pub boundaries: Boundaries,
 }
 
 impl ReusablePrefix<'_> {
     /// Excludes tokens that are shared in one sequence and private in the other: another member may
-    /// have written the shared text, so a shorter prefill or fetch would confirm its guess.
+    /// have written the shared text, so a shorter prefill or fetch would confirm its guess. So
+    /// would the private tokens of a prompt with another cache salt.
     pub fn count_reusable_tokens(self, layout: &Layout) -> usize {
         let common_count = count_common_tokens(self.tokens, layout.tokens());
-        match layout.boundaries().count_shared_tokens() {
-            shared_count if shared_count == self.shared_token_count => common_count,
-            shared_count => common_count.min(shared_count).min(self.shared_token_count),
+        let shared_count = self.boundaries.count_shared_tokens();
+        let other_shared_count = layout.boundaries().count_shared_tokens();
+        if shared_count == other_shared_count
+            && self.boundaries.cache_salt == layout.boundaries().cache_salt
+        {
+            return common_count;
         }
+        common_count.min(shared_count).min(other_shared_count)
     }
 }
 
@@ -133,15 +138,14 @@ impl EngineSequence {
     }
 
     pub fn get_reusable_prefix(&self) -> ReusablePrefix<'_> {
-        let shared_token_count = self.boundaries.count_shared_tokens();
         let limit = if self.is_background {
-            shared_token_count
+            self.boundaries.count_shared_tokens()
         } else {
             usize::MAX
         };
         ReusablePrefix {
             tokens: &self.tokens[..limit.min(self.tokens.len())],
-            shared_token_count,
+            boundaries: self.boundaries,
         }
     }
 

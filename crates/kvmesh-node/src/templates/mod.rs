@@ -201,6 +201,7 @@ impl TemplateRegistry {
     pub fn lay_out_text(&self, text: &str) -> Option<Layout> {
         let tokens = self.encode_recent_template(text)?;
         let boundaries = Boundaries {
+            cache_salt: None,
             published: self.count_published_tokens(&tokens),
             marked: tokens.len(),
             preamble: 0,

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use kvmesh_core::key::BLOCK_TOKENS;
+use kvmesh_core::key::{BLOCK_TOKENS, CacheSalt};
 use kvmesh_core::layout::{Boundaries, Layout, count_common_tokens};
-use kvmesh_engine::{Prompt, Role};
+use kvmesh_engine::{Prompt, PromptChange, Role};
 use kvmesh_net::mesh::Mesh;
 
 use super::published::PublishedText;
@@ -17,6 +17,17 @@ impl TemplateRegistry {
         prompt: &Prompt,
         shared_prefix_bytes: usize,
     ) -> Result<Layout, SubmitError> {
+        let (layout, _) = self.lay_out_salted_prompt(prompt, shared_prefix_bytes, None)?;
+        Ok(layout)
+    }
+
+    /// Also returns how the tokenizer changed `prompt`.
+    pub fn lay_out_salted_prompt(
+        &self,
+        prompt: &Prompt,
+        shared_prefix_bytes: usize,
+        cache_salt: Option<CacheSalt>,
+    ) -> Result<(Layout, Vec<PromptChange>), SubmitError> {
         let marked_text = self.find_marked_text(prompt, shared_prefix_bytes)?;
         let tool_offset = self.find_tool_offset(prompt, marked_text);
         let encoded = self
@@ -46,8 +57,10 @@ impl TemplateRegistry {
                 0
             },
             preamble: encoded.preamble_token_count,
+            cache_salt,
         };
-        Ok(Layout::new(&self.env.key_space, encoded.tokens, boundaries))
+        let layout = Layout::new(&self.env.key_space, encoded.tokens, boundaries);
+        Ok((layout, encoded.changes))
     }
 
     /// Tools follow the shareable text, and precede the private text, whose end is often volatile. The

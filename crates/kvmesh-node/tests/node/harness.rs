@@ -54,6 +54,7 @@ pub fn create_request(system_message: &str, shared_prefix_bytes: usize) -> Compl
             tools: Vec::new(),
         },
         shared_prefix_bytes,
+        cache_salt: None,
         sampling: Sampling::default(),
         max_tokens: Some(ANSWER_TOKENS),
         is_streamed: true,
@@ -347,6 +348,7 @@ impl TestMesh {
                     ttft.get_or_insert(started_at.elapsed());
                     text.extend(token);
                 }
+                CompletionEvent::ControlToken(_) => {}
                 CompletionEvent::Finished(_) => break,
                 CompletionEvent::Failed(error) => panic!("{error}"),
             }

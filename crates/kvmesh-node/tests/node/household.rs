@@ -1,6 +1,7 @@
 //! What an idle box prepares for its own household.
 
 use futures::future::join_all;
+use kvmesh_core::key::CacheSalt;
 use kvmesh_engine::{Message, Prompt, Role};
 use kvmesh_node::{CompletionRequest, Policy};
 use kvmesh_sim::{ReadFault, run_simulation};
@@ -332,4 +333,47 @@ fn crashes_and_read_errors_do_not_renew_the_households_budget() {
             );
         });
     }
+}
+
+#[test]
+fn private_state_is_reused_only_with_the_same_cache_salt() {
+    run_simulation(async {
+        let mesh = TestMesh::start(3, Settings::with_realistic_engine()).await;
+        let [house, secret] = ["house", "secret"].map(|name| create_text(name, 600));
+        mesh.publish_template("house", &house).await;
+        sleep_seconds(60).await;
+        let create_salted_request = |text: Option<&str>| CompletionRequest {
+            cache_salt: text.map(CacheSalt::derive),
+            ..create_request(&format!("{house}{secret}"), 0)
+        };
+        // The engine, flash and the idle time after a recurring prefix could each leak the state.
+        for (salt, delay_s, is_cached) in [
+            (Some("a"), 0, false),
+            (Some("a"), 0, true),
+            (Some("b"), 0, false),
+            (Some("a"), 700, true),
+            (None, 700, false),
+            (Some("c"), 0, false),
+        ] {
+            sleep_seconds(delay_s).await;
+            let sources = mesh.ask(1, create_salted_request(salt)).await.sources;
+            assert!(
+                sources.count_cached_tokens() >= 600,
+                "{salt:?}: {sources:?}"
+            );
+            assert_eq!(
+                sources.computed_tokens < 600,
+                is_cached,
+                "{salt:?}: {sources:?}"
+            );
+        }
+        let mut next_turn_sources = Vec::new();
+        for salt in [None, Some("a")] {
+            let answer = mesh.ask(1, create_salted_request(salt)).await;
+            sleep_seconds(10).await;
+            let next_turn = create_next_turn(create_salted_request(salt), &answer);
+            next_turn_sources.push(mesh.ask(1, next_turn).await.sources);
+        }
+        assert_eq!(next_turn_sources[0], next_turn_sources[1]);
+    });
 }

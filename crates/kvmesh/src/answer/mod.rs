@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use futures::{Stream, stream};
-use kvmesh_engine::EngineError;
+use kvmesh_engine::{EngineError, PromptChange};
 use kvmesh_node::{Completion, CompletionEvent, FinishReason, TokenSources};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -41,6 +41,7 @@ pub struct AnswerSummary {
     pub decode_duration: Duration,
     /// Of the published template that the box inserted.
     pub template_version: Option<u64>,
+    pub prompt_changes: Vec<PromptChange>,
     pub wait: Wait,
 }
 
@@ -50,6 +51,9 @@ impl AnswerSummary {
         let mut object = serde_json::json!(self.sources);
         if let Some(version) = self.template_version {
             object["template_version"] = version.into();
+        }
+        if !self.prompt_changes.is_empty() {
+            object["prompt_changes"] = serde_json::json!(self.prompt_changes);
         }
         object
     }
@@ -75,6 +79,7 @@ pub struct Answer {
     sources: TokenSources,
     completion_tokens: usize,
     template_version: Option<u64>,
+    prompt_changes: Vec<PromptChange>,
     load_duration: Duration,
     start_time: Instant,
     prefill_duration: Duration,
@@ -96,6 +101,7 @@ impl Answer {
     ) -> Self {
         wait_timer.record_submission(completion.monitor.clone());
         Self {
+            prompt_changes: completion.prompt_changes.clone(),
             completion: Some(completion),
             assembler: TextAssembler::new(stop_sequences),
             parser,
@@ -177,23 +183,12 @@ impl Answer {
                     self.prefill_duration = self.start_time.elapsed();
                 }
                 Some(CompletionEvent::Token(bytes)) => {
-                    self.completion_tokens += 1;
-                    let events = self.parser.push_text(&self.assembler.push_bytes(&bytes));
-                    self.queue_events(events).await?;
-                    if self.assembler.is_stopped() {
-                        self.finish_generation(match self.parser.has_incomplete_call() {
-                            true => FinishReason::Length,
-                            false => FinishReason::Stop,
-                        })
-                        .await?;
-                    } else if let Some(detector) = &mut self.repetition_detector {
-                        detector.push_bytes(&bytes);
-                        if detector
-                            .is_runaway(self.sources.count_prompt_tokens(), self.completion_tokens)
-                        {
-                            self.finish_generation(FinishReason::Length).await?;
-                        }
-                    }
+                    let text = self.assembler.push_bytes(&bytes);
+                    self.handle_token(&bytes, &text).await?;
+                }
+                Some(CompletionEvent::ControlToken(spelling)) => {
+                    let text = self.assembler.push_control_token(&spelling);
+                    self.handle_token(&[], &text).await?;
                 }
                 Some(CompletionEvent::Finished(reason)) => self.finish_generation(reason).await?,
                 Some(CompletionEvent::Failed(error)) => return Err(error),
@@ -204,6 +199,26 @@ impl Answer {
                 }
             }
         }
+    }
+
+    /// `text` is what the assembler released after the token with `bytes`.
+    async fn handle_token(&mut self, bytes: &[u8], text: &str) -> Result<(), EngineError> {
+        self.completion_tokens += 1;
+        let events = self.parser.push_text(text);
+        self.queue_events(events).await?;
+        if self.assembler.is_stopped() {
+            self.finish_generation(match self.parser.has_incomplete_call() {
+                true => FinishReason::Length,
+                false => FinishReason::Stop,
+            })
+            .await?;
+        } else if let Some(detector) = &mut self.repetition_detector {
+            detector.push_bytes(bytes);
+            if detector.is_runaway(self.sources.count_prompt_tokens(), self.completion_tokens) {
+                self.finish_generation(FinishReason::Length).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Fails at a call that violates its tool's schema.
@@ -262,6 +277,7 @@ impl Answer {
                 wait: self.wait_timer.finish_wait(),
                 sources: self.sources,
                 template_version: self.template_version,
+                prompt_changes: self.prompt_changes.clone(),
                 completion_tokens: self.completion_tokens,
                 load_duration: self.load_duration,
                 prefill_duration: self.prefill_duration,

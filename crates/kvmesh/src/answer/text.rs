@@ -1,11 +1,15 @@
 //! Assembles token bytes into UTF-8 text, and ends it at a stop sequence.
 
+use std::ops::Range;
+
 pub struct TextAssembler {
     stop_sequences: Vec<String>,
     /// The start of a character whose remaining bytes are in later tokens.
     incomplete_bytes: Vec<u8>,
     /// Text that may be the start of a stop sequence.
     buffered_text: String,
+    /// The spellings of control tokens in `buffered_text`, which are never released.
+    control_ranges: Vec<Range<usize>>,
     is_stopped: bool,
 }
 
@@ -15,6 +19,7 @@ impl TextAssembler {
             stop_sequences,
             incomplete_bytes: Vec::new(),
             buffered_text: String::new(),
+            control_ranges: Vec::new(),
             is_stopped: false,
         }
     }
@@ -26,6 +31,25 @@ impl TextAssembler {
     /// Returns the text that later tokens can no longer change.
     pub fn push_bytes(&mut self, bytes: &[u8]) -> String {
         self.decode_bytes(bytes);
+        self.release_text()
+    }
+
+    /// Like [`Self::push_bytes`], for a token without text. It counts only if a stop sequence has
+    /// its `spelling`.
+    pub fn push_control_token(&mut self, spelling: &str) -> String {
+        if self
+            .stop_sequences
+            .iter()
+            .any(|sequence| sequence.contains(spelling))
+        {
+            let start = self.buffered_text.len();
+            self.buffered_text += spelling;
+            self.control_ranges.push(start..self.buffered_text.len());
+        }
+        self.release_text()
+    }
+
+    fn release_text(&mut self) -> String {
         let text = &self.buffered_text;
         // The sequence that ends first wins, so that the result does not depend on token boundaries.
         let first_match = self
@@ -39,21 +63,30 @@ impl TextAssembler {
         if let Some((_, start)) = first_match {
             self.is_stopped = true;
             self.buffered_text.truncate(start);
-            return std::mem::take(&mut self.buffered_text);
+            return self.take_remainder();
         }
         let end = self
             .stop_sequences
             .iter()
             .map(|sequence| find_partial_match(text, sequence))
             .min();
-        self.buffered_text
-            .drain(..end.unwrap_or(text.len()))
-            .collect()
+        self.drain_text(end.unwrap_or(text.len()))
+    }
+
+    /// Removes the buffer's first `byte_count` bytes, and returns them without control tokens.
+    fn drain_text(&mut self, byte_count: usize) -> String {
+        let mut text: String = self.buffered_text.drain(..byte_count).collect();
+        for range in self.control_ranges.iter_mut().rev() {
+            text.drain(range.start.min(byte_count)..range.end.min(byte_count));
+            *range = range.start.saturating_sub(byte_count)..range.end.saturating_sub(byte_count);
+        }
+        self.control_ranges.retain(|range| !range.is_empty());
+        text
     }
 
     /// Returns the buffered text at the end of an answer. A truncated character is dropped.
     pub fn take_remainder(&mut self) -> String {
-        std::mem::take(&mut self.buffered_text)
+        self.drain_text(self.buffered_text.len())
     }
 
     fn decode_bytes(&mut self, bytes: &[u8]) {
@@ -133,6 +166,34 @@ mod tests {
         assert_assembled("語 aaab 語END x".as_bytes(), &["語END"], "語 aaab ", true);
         assert_assembled(b"xaaab", &["aab"], "xa", true);
         assert_assembled(b"xabcd", &["abcd", "bc"], "xa", true);
+    }
+
+    #[test]
+    fn control_token_matches_a_stop_sequence_but_never_becomes_text() {
+        for (tokens, stop_sequence, expected_text, expected_stop) in [
+            ("a <c> b", "<c>", "a", true),
+            ("a . <c> b c", ".<c>b", "a", true),
+            ("a <c> <c> b", "<c>b", "a", true),
+            ("a <c> x <c>", "<c>b", "ax", false),
+            ("a <c> b", "c", "ab", false),
+            ("x a <c> b", "ab", "x", true),
+        ] {
+            let mut assembler = TextAssembler::new(vec![stop_sequence.into()]);
+            let mut text = String::new();
+            for token in tokens.split(' ') {
+                text += &match token {
+                    _ if assembler.is_stopped() => break,
+                    "<c>" => assembler.push_control_token(token),
+                    _ => assembler.push_bytes(token.as_bytes()),
+                };
+            }
+            text += &assembler.take_remainder();
+            assert_eq!(
+                (&*text, assembler.is_stopped()),
+                (expected_text, expected_stop),
+                "{tokens}"
+            );
+        }
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Reads a request's JSON body within its limits. Unknown fields are ignored, and null is absent.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 use std::time::Duration;
 
@@ -72,18 +73,14 @@ pub fn parse_object<T: DeserializeOwned>(value: &Value) -> Result<T, ApiError> {
 /// Ollama's clients send an earlier call's arguments as an object, whose long numbers `body` has
 /// rounded. They become strings, as in [`crate::answer::create_tool_call`].
 fn restore_call_digits(body: &mut Value, json: &[u8]) {
-    #[derive(Deserialize)]
-    struct RawBody<'a> {
-        #[serde(borrow)]
-        messages: &'a RawValue,
-    }
-    if let Some(messages) = body.get_mut("messages")
-        && let Ok(raw_body) = serde_json::from_slice::<RawBody>(json)
-        && let Cow::Owned(exact_json) =
-            replace_inexact_numbers(raw_body.messages.get(), quote_number)
-        && let Ok(exact_messages) = serde_json::from_str(&exact_json)
-    {
-        *messages = exact_messages;
+    let raw_fields = serde_json::from_slice::<BTreeMap<String, &RawValue>>(json);
+    for (name, raw_value) in raw_fields.unwrap_or_default() {
+        if name.eq_ignore_ascii_case("messages")
+            && let Cow::Owned(exact_json) = replace_inexact_numbers(raw_value.get(), quote_number)
+            && let Ok(exact_messages) = serde_json::from_str(&exact_json)
+        {
+            body[name] = exact_messages;
+        }
     }
 }
 

@@ -103,6 +103,7 @@ impl Server {
         if max_tokens == Some(0) {
             wait_timer.exclude_from_log();
         }
+        let cache_salt = options.derive_cache_salt();
         let mut stop_sequences = options.into_stop_sequences()?;
         if tool_choice != ToolChoice::Auto {
             format = OutputFormat::ToolCalls;
@@ -139,6 +140,7 @@ impl Server {
         let request = CompletionRequest {
             prompt,
             shared_prefix_bytes,
+            cache_salt,
             sampling,
             max_tokens,
             is_streamed,

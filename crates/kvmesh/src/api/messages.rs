@@ -12,7 +12,7 @@ use super::json_limits::{check_count, count_values};
 use super::memory_limits::get_memory_limits;
 use super::tool_results::{CallLabel, LabeledMessage, order_tool_results};
 
-const TEXT_ONLY_MESSAGE: &str = "this server accepts only text, not images, audio or files";
+pub const TEXT_ONLY_MESSAGE: &str = "this server accepts only text, not images, audio or files";
 
 #[derive(Deserialize)]
 pub struct RequestMessage {
@@ -98,20 +98,30 @@ pub fn convert_messages(messages: Vec<RequestMessage>) -> Result<Vec<Message>, A
     Ok(messages)
 }
 
-pub fn reject_images(images: Option<&[IgnoredAny]>) -> Result<(), ApiError> {
-    match images {
-        Some([_, ..]) => Err(ApiError::bad_request(format!(
-            "images: {TEXT_ONLY_MESSAGE}"
-        ))),
-        _ => Ok(()),
+/// Applies a request's `system` field to its chat. Some clients repeat the system message in it.
+pub fn insert_system_text(messages: &mut Vec<Message>, text: String) -> Result<(), ApiError> {
+    match messages.first().filter(|first| first.role == Role::System) {
+        _ if text.is_empty() => {}
+        None => messages.insert(0, Message::new(Role::System, text)),
+        Some(first) if first.content.contains(&text) => {}
+        Some(_) => {
+            return Err(ApiError::bad_request(
+                "system differs from the system message in messages; send only one of them",
+            ));
+        }
     }
+    Ok(())
 }
 
 fn convert_message(
     message: RequestMessage,
     has_several_users: bool,
 ) -> Result<LabeledMessage, ApiError> {
-    reject_images(message.images.as_deref())?;
+    if message.images.is_some_and(|images| !images.is_empty()) {
+        return Err(ApiError::bad_request(format!(
+            "images: {TEXT_ONLY_MESSAGE}"
+        )));
+    }
     let role = match message.role {
         RequestRole::System | RequestRole::Developer => Role::System,
         RequestRole::User => Role::User,

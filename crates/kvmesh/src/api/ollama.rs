@@ -10,21 +10,18 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use kvmesh_core::digest::Digest;
-use kvmesh_engine::{ModelMetadata, OutputFormat, Prompt};
+use kvmesh_engine::{ModelMetadata, Prompt};
 use kvmesh_node::{FinishReason, SelectedModel};
-use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::value::{RawValue, to_raw_value};
 use serde_json::{Value, json};
 
 use super::body::{Integer, JsonBody, parse_object};
 use super::conversation::Conversation;
-use super::generation::Generation;
-use super::messages::{RequestMessage, convert_messages, reject_images};
-use super::sampling::SamplingOptions;
+use super::field_names::normalize_field_names;
+use super::request::{GenerationRequest, Route};
 use super::streaming::{KEEP_ALIVE_INTERVAL, StreamFormat, encode_json_line, stream_answer};
-use super::tools::ToolChoice;
-use super::unsupported::{OLLAMA_FIELDS, SHOW_FIELDS, reject_fields, reject_generation_fields};
+use super::unsupported::{SHOW_FIELDS, reject_fields};
 use super::{ApiError, Server};
 use crate::answer::{AnswerEvent, AnswerSummary, GeneratedCall};
 use crate::status::waits::{WaitTimer, describe_cause};
@@ -38,18 +35,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(500);
 #[derive(Deserialize)]
 struct CommonFields {
     model: Option<String>,
-    stream: Option<bool>,
-    #[serde(default)]
-    format: Value,
-    options: Option<SamplingOptions>,
-    parallel_tool_calls: Option<bool>,
     kvmesh_progress: Option<bool>,
-}
-
-#[derive(Deserialize)]
-struct ChatFields {
-    messages: Option<Vec<RequestMessage>>,
-    tools: Option<Vec<Value>>,
 }
 
 #[derive(Deserialize)]
@@ -57,7 +43,6 @@ struct GenerateFields {
     prompt: Option<String>,
     system: Option<String>,
     raw: Option<bool>,
-    images: Option<Vec<IgnoredAny>>,
     context: Option<Vec<Integer>>,
 }
 
@@ -110,8 +95,9 @@ async fn list_models(State(server): State<Arc<Server>>) -> Json<Value> {
 
 async fn show_model(
     State(server): State<Arc<Server>>,
-    JsonBody(body): JsonBody<Value>,
+    JsonBody(mut body): JsonBody<Value>,
 ) -> Result<Json<Value>, ApiError> {
+    normalize_field_names(&mut body);
     reject_fields(&body, SHOW_FIELDS)?;
     let fields: ModelFields = parse_object(&body)?;
     drop(body);
@@ -139,8 +125,11 @@ async fn show_model(
 /// Downloads nothing: it succeeds exactly for the models that the box has.
 async fn pull_model(
     State(server): State<Arc<Server>>,
-    JsonBody(fields): JsonBody<ModelFields>,
+    JsonBody(mut body): JsonBody<Value>,
 ) -> Result<Json<Value>, ApiError> {
+    normalize_field_names(&mut body);
+    let fields: ModelFields = parse_object(&body)?;
+    drop(body);
     server
         .look_up_model(fields.model.or(fields.name).as_deref())
         .await?;
@@ -172,11 +161,10 @@ async fn answer_chat(
     headers: HeaderMap,
     JsonBody(body): JsonBody<Value>,
 ) -> Result<Response, ApiError> {
-    let fields: ChatFields = parse_object(&body)?;
-    let messages = convert_messages(fields.messages.unwrap_or_default())?;
-    let tools = fields.tools.unwrap_or_default();
-    let prompt = (!messages.is_empty()).then_some(Prompt::Chat { messages, tools });
-    answer_prompt(server, wait_timer, headers, body, prompt, Endpoint::Chat).await
+    let request =
+        GenerationRequest::new(body, Route::OllamaChat, &server.node.model_info().metadata)?;
+    let prompt = request.parse_chat()?;
+    answer_prompt(server, wait_timer, headers, request, prompt, Endpoint::Chat).await
 }
 
 async fn answer_generate(
@@ -185,8 +173,12 @@ async fn answer_generate(
     headers: HeaderMap,
     JsonBody(body): JsonBody<Value>,
 ) -> Result<Response, ApiError> {
-    let fields: GenerateFields = parse_object(&body)?;
-    reject_images(fields.images.as_deref())?;
+    let request = GenerationRequest::new(
+        body,
+        Route::OllamaGenerate,
+        &server.node.model_info().metadata,
+    )?;
+    let fields: GenerateFields = parse_object(&request.body)?;
     let text = fields.prompt.filter(|text| !text.is_empty());
     let system = fields.system.filter(|text| !text.is_empty());
     let context: Vec<_> = fields
@@ -205,7 +197,7 @@ async fn answer_generate(
             server,
             wait_timer,
             headers,
-            body,
+            request,
             text.map(Prompt::Raw),
             Endpoint::RawGenerate,
         )
@@ -224,7 +216,7 @@ async fn answer_generate(
         server,
         wait_timer,
         headers,
-        body,
+        request,
         prompt,
         Endpoint::Generate(conversation),
     )
@@ -236,17 +228,11 @@ async fn answer_prompt(
     server: Arc<Server>,
     wait_timer: WaitTimer,
     headers: HeaderMap,
-    body: Value,
-    mut prompt: Option<Prompt>,
+    request: GenerationRequest,
+    prompt: Option<Prompt>,
     endpoint: Endpoint,
 ) -> Result<Response, ApiError> {
-    reject_generation_fields(&body, OLLAMA_FIELDS, &server.node.model_info().metadata)?;
-    let fields: CommonFields = parse_object(&body)?;
-    let tool_choice = match &mut prompt {
-        Some(Prompt::Chat { tools, .. }) => ToolChoice::parse_field(&body["tool_choice"], tools)?,
-        _ => ToolChoice::Auto,
-    };
-    drop(body);
+    let fields: CommonFields = parse_object(&request.body)?;
     let mut renderer = Renderer {
         model_name: server.normalize_model_name(fields.model.as_deref()),
         endpoint,
@@ -255,6 +241,7 @@ async fn answer_prompt(
         progress_source: (fields.kvmesh_progress == Some(true)).then(|| wait_timer.clone()),
     };
     let Some(prompt) = prompt else {
+        drop(request);
         wait_timer.exclude_from_log();
         let model_name = { fields }.model;
         server.look_up_model(model_name.as_deref()).await?;
@@ -263,27 +250,8 @@ async fn answer_prompt(
         object["done_reason"] = "load".into();
         return Ok(Json(object).into_response());
     };
-    let format = match fields.format {
-        format if format.is_null() || format == "" => OutputFormat::Text,
-        format if format == "json" => OutputFormat::Json,
-        schema @ Value::Object(_) => OutputFormat::JsonSchema(schema),
-        format => {
-            return Err(ApiError::bad_request(format!(
-                "format is {format}, but must be \"json\" or a JSON schema"
-            )));
-        }
-    };
-    let is_streamed = fields.stream != Some(false);
-    let generation = Generation {
-        model_name: fields.model,
-        prompt,
-        options: fields.options.unwrap_or_default(),
-        format,
-        tool_choice,
-        allows_parallel_calls: fields.parallel_tool_calls,
-        is_streamed,
-        wait_timer,
-    };
+    let generation = request.into_generation(prompt, wait_timer)?;
+    let is_streamed = generation.is_streamed;
     let answer = server.start_answer(headers, generation);
     if is_streamed {
         return stream_answer(answer, renderer).await;

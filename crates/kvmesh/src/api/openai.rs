@@ -8,57 +8,26 @@ use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
-use kvmesh_engine::{OutputFormat, Prompt};
+use kvmesh_engine::Prompt;
 use kvmesh_node::{FinishReason, SelectedModel};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::body::{JsonBody, StringList, parse_object};
-use super::generation::Generation;
-use super::messages::{RequestMessage, convert_messages};
+use super::request::{GenerationRequest, Route};
 use super::streaming::{StreamFormat, encode_json_line, stream_answer};
-use super::tools::ToolChoice;
-use super::unsupported::{
-    CONTINUATION_FIELDS, OPENAI_FIELDS, reject_fields, reject_generation_fields,
-};
 use super::{ApiError, Server};
 use crate::answer::{AnswerEvent, AnswerSummary, CompleteAnswer, GeneratedCall};
 use crate::status::waits::WaitTimer;
 
 #[derive(Deserialize)]
-struct CommonFields {
-    model: Option<String>,
-    stream: Option<bool>,
+struct StreamFields {
     stream_options: Option<StreamOptions>,
-    response_format: Option<ResponseFormat>,
-    parallel_tool_calls: Option<bool>,
 }
 
 #[derive(Deserialize)]
 struct StreamOptions {
     include_usage: Option<bool>,
-}
-
-#[derive(Deserialize)]
-#[serde(tag = "type", rename_all = "snake_case")]
-enum ResponseFormat {
-    Text,
-    /// llama-server accepts a schema here too.
-    JsonObject(NamedSchema),
-    JsonSchema {
-        json_schema: NamedSchema,
-    },
-}
-
-#[derive(Deserialize)]
-struct NamedSchema {
-    schema: Option<Value>,
-}
-
-#[derive(Deserialize)]
-struct ChatFields {
-    messages: Vec<RequestMessage>,
-    tools: Option<Vec<Value>>,
 }
 
 #[derive(Deserialize)]
@@ -109,17 +78,11 @@ async fn create_chat_completion(
     headers: HeaderMap,
     JsonBody(body): JsonBody<Value>,
 ) -> Result<Response, ApiError> {
-    let fields: ChatFields = parse_object(&body)?;
-    if fields.messages.is_empty() {
-        return Err(ApiError::bad_request("messages must not be empty"));
-    }
-    let mut tools = fields.tools.unwrap_or_default();
-    let tool_choice = ToolChoice::parse_field(&body["tool_choice"], &mut tools)?;
-    let prompt = Prompt::Chat {
-        messages: convert_messages(fields.messages)?,
-        tools,
-    };
-    answer_prompt(server, wait_timer, headers, body, prompt, tool_choice).await
+    let request =
+        GenerationRequest::new(body, Route::OpenAiChat, &server.node.model_info().metadata)?;
+    let prompt = request.parse_chat()?;
+    let prompt = prompt.ok_or_else(|| ApiError::bad_request("messages must not be empty"))?;
+    answer_prompt(server, wait_timer, headers, request, prompt).await
 }
 
 async fn create_completion(
@@ -128,86 +91,41 @@ async fn create_completion(
     headers: HeaderMap,
     JsonBody(body): JsonBody<Value>,
 ) -> Result<Response, ApiError> {
-    let fields: CompletionFields = parse_object(&body)?;
+    let request = GenerationRequest::new(
+        body,
+        Route::OpenAiCompletion,
+        &server.node.model_info().metadata,
+    )?;
+    let fields: CompletionFields = parse_object(&request.body)?;
     let [text] = <[String; 1]>::try_from(fields.prompt.into_vec()).map_err(|texts| {
         ApiError::bad_request(format!(
             "prompt has {} strings, but must have 1",
             texts.len()
         ))
     })?;
-    answer_prompt(
-        server,
-        wait_timer,
-        headers,
-        body,
-        Prompt::Raw(text),
-        ToolChoice::Auto,
-    )
-    .await
+    answer_prompt(server, wait_timer, headers, request, Prompt::Raw(text)).await
 }
 
 async fn answer_prompt(
     server: Arc<Server>,
     wait_timer: WaitTimer,
     headers: HeaderMap,
-    body: Value,
+    request: GenerationRequest,
     prompt: Prompt,
-    tool_choice: ToolChoice,
 ) -> Result<Response, ApiError> {
-    reject_generation_fields(&body, OPENAI_FIELDS, &server.node.model_info().metadata)?;
-    let last_message = body["messages"]
-        .as_array()
-        .and_then(|messages| messages.last());
-    if last_message.is_none_or(|message| message["role"] != "assistant") {
-        reject_fields(&body, CONTINUATION_FIELDS)?;
-    }
-    let fields: CommonFields = parse_object(&body)?;
-    let options = parse_object(&body)?;
-    let named_schema = &body["response_format"]["json_schema"];
-    let mut keys = named_schema
-        .as_object()
-        .into_iter()
-        .flat_map(|fields| fields.keys());
-    if named_schema["schema"].is_null()
-        && let Some(key) =
-            keys.find(|key| !["name", "description", "strict", "schema"].contains(&key.as_str()))
-    {
-        return Err(ApiError::bad_request(format!(
-            "response_format.json_schema has {key:?}, but the schema must be in response_format.json_schema.schema"
-        )));
-    }
-    drop(body);
-    let format = match fields.response_format {
-        None | Some(ResponseFormat::Text) => OutputFormat::Text,
-        Some(
-            ResponseFormat::JsonObject(json_schema) | ResponseFormat::JsonSchema { json_schema },
-        ) => json_schema
-            .schema
-            .map_or(OutputFormat::Json, OutputFormat::JsonSchema),
-    };
+    let fields: StreamFields = parse_object(&request.body)?;
     let includes_usage = fields
         .stream_options
-        .and_then(|options| options.include_usage)
-        == Some(true);
+        .and_then(|options| options.include_usage);
+    let generation = request.into_generation(prompt, wait_timer)?;
     let renderer = Renderer::new(
-        &server.normalize_model_name(fields.model.as_deref()),
-        matches!(prompt, Prompt::Chat { .. }),
-        includes_usage,
+        &server.normalize_model_name(generation.model_name.as_deref()),
+        matches!(generation.prompt, Prompt::Chat { .. }),
+        includes_usage == Some(true),
     );
-    let answer = server.start_answer(
-        headers,
-        Generation {
-            model_name: fields.model,
-            prompt,
-            options,
-            format,
-            allows_parallel_calls: fields.parallel_tool_calls,
-            tool_choice,
-            is_streamed: fields.stream == Some(true),
-            wait_timer,
-        },
-    );
-    if fields.stream == Some(true) {
+    let is_streamed = generation.is_streamed;
+    let answer = server.start_answer(headers, generation);
+    if is_streamed {
         return stream_answer(answer, renderer).await;
     }
     let answer = answer.await?.collect().await?;
@@ -264,13 +182,17 @@ impl Renderer {
     }
 
     fn render_delta(&self, delta: Value, finish_reason: Option<&str>) -> String {
+        encode_server_event(&self.create_chunk(delta, finish_reason))
+    }
+
+    fn create_chunk(&self, delta: Value, finish_reason: Option<&str>) -> Value {
         let mut choice = json!({"index": 0, "logprobs": null, "finish_reason": finish_reason});
         if self.is_chat {
             choice["delta"] = delta;
         } else {
             choice["text"] = delta["content"].as_str().unwrap_or_default().into();
         }
-        encode_server_event(&self.create_envelope("chat.completion.chunk", vec![choice]))
+        self.create_envelope("chat.completion.chunk", vec![choice])
     }
 
     fn get_finish_reason(&self, summary: &AnswerSummary) -> &'static str {
@@ -303,8 +225,13 @@ impl StreamFormat for Renderer {
                 self.render_delta(json!({"tool_calls": [call]}), None)
             }
             AnswerEvent::Finished(summary) => {
-                let mut chunk =
-                    self.render_delta(json!({}), Some(self.get_finish_reason(&summary)));
+                let mut object =
+                    self.create_chunk(json!({}), Some(self.get_finish_reason(&summary)));
+                // A client learns of these also if it requests no usage.
+                if !summary.prompt_changes.is_empty() {
+                    object["kvmesh"] = summary.describe_sources();
+                }
+                let mut chunk = encode_server_event(&object);
                 if self.includes_usage {
                     let envelope = self.create_envelope("chat.completion.chunk", Vec::new());
                     chunk += &encode_server_event(&add_usage(envelope, &summary));

@@ -1,8 +1,9 @@
-//! The options of a request that control sampling and the end of the answer.
+//! The options of a request that control sampling, the end of the answer and the use of the cache.
 
 use std::collections::BTreeMap;
 
 use kvmesh_core::Token;
+use kvmesh_core::key::CacheSalt;
 use kvmesh_engine::Sampling;
 use serde::Deserialize;
 
@@ -12,7 +13,7 @@ use super::body::{Integer, StringList};
 const MAX_STOP_SEQUENCE_COUNT: usize = 32;
 const MAX_STOP_SEQUENCE_BYTES: usize = 256;
 
-/// Top-level fields in OpenAI's API, and `options` in Ollama's.
+/// At the top level of a request, or in its `options`.
 #[derive(Default, Deserialize)]
 pub struct SamplingOptions {
     temperature: Option<f32>,
@@ -31,6 +32,8 @@ pub struct SamplingOptions {
     max_tokens: Option<Integer>,
     num_predict: Option<Integer>,
     n_predict: Option<Integer>,
+    cache_salt: Option<String>,
+    cache_prompt: Option<bool>,
 }
 
 impl SamplingOptions {
@@ -68,12 +71,26 @@ impl SamplingOptions {
         Ok(sampling)
     }
 
-    /// A negative count means no limit.
+    /// The lowest of the limits. A negative count means no limit.
     pub fn get_max_tokens(&self) -> Option<usize> {
-        let count = (self.max_completion_tokens.or(self.max_tokens))
-            .or(self.num_predict)
-            .or(self.n_predict)?;
-        usize::try_from(count.0).ok()
+        let counts = [
+            self.max_completion_tokens,
+            self.max_tokens,
+            self.num_predict,
+            self.n_predict,
+        ];
+        (counts.into_iter().flatten())
+            .filter_map(|count| usize::try_from(count.0).ok())
+            .min()
+    }
+
+    /// With `"cache_prompt": false`, the salt is random, so that no other request has it.
+    pub fn derive_cache_salt(&self) -> Option<CacheSalt> {
+        if self.cache_prompt == Some(false) {
+            return Some(CacheSalt(rand::random()));
+        }
+        let text = self.cache_salt.as_deref().filter(|text| !text.is_empty());
+        text.map(CacheSalt::derive)
     }
 
     pub fn into_stop_sequences(self) -> Result<Vec<String>, ApiError> {

@@ -1,15 +1,19 @@
-//! Refuses the fields that would change the result on OpenAI's, Ollama's or llama.cpp's server,
-//! and that a box does not implement.
+//! Refuses the fields that would change the result on OpenAI's, Ollama's, vLLM's or llama.cpp's
+//! server, and that a box does not implement.
 
 use kvmesh_engine::{ModelMetadata, REASONING_TAGS};
 use serde_json::Value;
 
 use super::ApiError;
+use super::messages::TEXT_ONLY_MESSAGE;
+use super::request::Route;
 
 /// A field's path, and as JSON the value that requests nothing. So do null, `""` and `[]`.
 type Fields = &'static [(&'static str, &'static str)];
 
-pub const OPENAI_FIELDS: Fields = &[
+/// Refused on every route.
+const GENERATION_FIELDS: Fields = &[
+    // OpenAI.
     ("audio", "null"),
     ("best_of", "1"),
     ("echo", "false"),
@@ -23,7 +27,7 @@ pub const OPENAI_FIELDS: Fields = &[
     ("top_logprobs", "0"),
     ("verbosity", r#""medium""#),
     ("web_search_options", "null"),
-    // llama-server's extensions.
+    // llama-server.
     ("dry_multiplier", "0"),
     ("dynatemp_range", "0"),
     ("generation_prompt", "null"),
@@ -41,28 +45,77 @@ pub const OPENAI_FIELDS: Fields = &[
     ("return_tokens", "false"),
     ("samplers", "null"),
     ("t_max_predict_ms", "0"),
+    ("top_n_sigma", "-1"),
     ("xtc_probability", "0"),
+    // vLLM, including the fields of its earlier releases.
+    ("allowed_token_ids", "null"),
+    ("bad_words", "null"),
+    ("chat_template", "null"),
+    ("documents", "null"),
+    ("guided_choice", "null"),
+    ("guided_grammar", "null"),
+    ("guided_json", "null"),
+    ("guided_regex", "null"),
+    ("guided_whitespace_pattern", "null"),
+    ("include_stop_str_in_output", "false"),
+    ("logits_processors", "null"),
+    ("logprob_token_ids", "null"),
+    ("max_repetition_pattern_size", "0"),
+    ("min_tokens", "0"),
+    ("prompt_embeds", "null"),
+    ("prompt_logprobs", "null"),
+    ("repetition_detection", "null"),
+    // Unlike `repeat_penalty`, it also counts the prompt.
+    ("repetition_penalty", "1"),
+    ("return_token_ids", "false"),
+    ("skip_special_tokens", "true"),
+    ("stop_token_ids", "null"),
+    ("stream_options.continuous_usage_stats", "false"),
+    ("structural_tag", "null"),
+    ("structured_outputs", "{}"),
+    ("truncate_prompt_tokens", "null"),
+    ("use_beam_search", "false"),
+    ("vllm_xargs", "{}"),
+    // Ollama.
+    ("_debug_render_only", "false"),
+    ("height", "0"),
+    ("shift", "false"),
+    ("steps", "0"),
+    ("template", "null"),
+    ("truncate", "false"),
+    ("width", "0"),
 ];
 
 /// Their other value asks to continue the final message, as a box does if that is the assistant's.
-pub const CONTINUATION_FIELDS: Fields = &[
+const CONTINUATION_FIELDS: Fields = &[
     ("add_generation_prompt", "true"),
     ("continue_final_message", "false"),
 ];
 
-pub const OLLAMA_FIELDS: Fields = &[
-    ("_debug_render_only", "false"),
-    ("height", "0"),
-    ("logprobs", "false"),
-    ("options.mirostat", "0"),
-    ("shift", "false"),
-    ("steps", "0"),
-    ("suffix", "null"),
-    ("template", "null"),
-    ("top_logprobs", "0"),
-    ("truncate", "false"),
-    ("width", "0"),
-];
+/// The prompt's fields that belong to another route.
+fn list_foreign_fields(route: Route) -> Fields {
+    match route {
+        Route::OpenAiChat | Route::OllamaChat => &[
+            ("add_special_tokens", "false"),
+            ("context", "null"),
+            ("prompt", "null"),
+            ("raw", "false"),
+        ],
+        Route::OpenAiCompletion => &[
+            ("add_special_tokens", "true"),
+            ("context", "null"),
+            ("messages", "null"),
+            ("raw", "true"),
+            ("system", "null"),
+            ("tools", "null"),
+        ],
+        Route::OllamaGenerate => &[
+            ("add_special_tokens", "null"),
+            ("messages", "null"),
+            ("tools", "null"),
+        ],
+    }
+}
 
 pub const SHOW_FIELDS: Fields = &[("options", "{}"), ("system", "null"), ("template", "null")];
 
@@ -70,26 +123,45 @@ const MESSAGE_FIELDS: Fields = &[
     ("audio", "null"),
     ("function_call", "null"),
     ("refusal", "null"),
+    ("tools", "null"),
 ];
 
 /// A box renders every chat with thinking disabled.
 const THINKING_FIELDS: Fields = &[
     ("chat_template_kwargs.enable_thinking", "false"),
+    ("reasoning.effort", r#""none""#),
     ("reasoning_effort", r#""none""#),
     ("think", "false"),
 ];
 /// A template with a thinking mode reads one of these variables, or has one of `REASONING_TAGS`.
 const THINKING_MARKERS: [&str; 2] = ["thinking", "reasoning_effort"];
 
-/// Checks a request for an answer: its API's `fields`, and those that both APIs have.
 pub fn reject_generation_fields(
     body: &Value,
-    fields: Fields,
+    route: Route,
     model: &ModelMetadata,
 ) -> Result<(), ApiError> {
-    reject_fields(body, fields)?;
-    for message in body["messages"].as_array().into_iter().flatten() {
+    reject_fields(body, GENERATION_FIELDS)?;
+    if let Some((path, _)) = find_requested_field(body, list_foreign_fields(route)) {
+        let message = format!(
+            "{path} does not apply to this route; omit it, or use /api/chat or /v1/chat/completions for messages and tools, and /api/generate or /v1/completions for a prompt"
+        );
+        return Err(ApiError::bad_request(message).with_code("unsupported_parameter"));
+    }
+    if find_requested_field(body, &[("images", "null")]).is_some() {
+        return Err(ApiError::bad_request(format!(
+            "images: {TEXT_ONLY_MESSAGE}"
+        )));
+    }
+    let messages = body["messages"].as_array().map_or(&[][..], Vec::as_slice);
+    for message in messages {
         reject_fields(message, MESSAGE_FIELDS)?;
+    }
+    if messages
+        .last()
+        .is_none_or(|last| last["role"] != "assistant")
+    {
+        reject_fields(body, CONTINUATION_FIELDS)?;
     }
     let mut variables = body["chat_template_kwargs"]
         .as_object()
@@ -112,21 +184,28 @@ pub fn reject_generation_fields(
 }
 
 pub fn reject_fields(object: &Value, fields: Fields) -> Result<(), ApiError> {
-    for (path, neutral_json) in fields {
+    match find_requested_field(object, fields) {
+        Some((path, neutral_json)) => Err(create_error(path, neutral_json)),
+        None => Ok(()),
+    }
+}
+
+/// Returns the first of `fields` whose value in `object` requests something.
+fn find_requested_field(object: &Value, fields: Fields) -> Option<(&'static str, &'static str)> {
+    fields.iter().copied().find(|(path, neutral_json)| {
         let is_neutral = match path.split('.').fold(object, |value, key| &value[key]) {
             Value::Null => true,
             Value::String(text) if text.is_empty() => true,
             Value::Array(items) if items.is_empty() => true,
+            // llama.cpp disables `top_n_sigma` from 0 down.
+            Value::Number(number) if *neutral_json == "-1" => number.as_f64() <= Some(0.0),
             Value::Number(number) => number.as_f64() == neutral_json.parse().ok(),
             value => neutral_json
                 .parse()
                 .is_ok_and(|neutral: Value| neutral == *value),
         };
-        if !is_neutral {
-            return Err(create_error(path, neutral_json));
-        }
-    }
-    Ok(())
+        !is_neutral
+    })
 }
 
 fn create_error(path: &str, neutral_json: &str) -> ApiError {
@@ -143,6 +222,7 @@ fn thinking_is_refused_only_if_the_template_has_it() {
     for (body, requests_thinking) in [
         (json!({"think": "low"}), true),
         (json!({"reasoning_effort": "high"}), true),
+        (json!({"reasoning": {"effort": "high"}}), true),
         (
             json!({"chat_template_kwargs": {"enable_thinking": true}}),
             true,
@@ -154,7 +234,7 @@ fn thinking_is_refused_only_if_the_template_has_it() {
                 chat_template: chat_template.into(),
                 ..ModelMetadata::default()
             };
-            reject_generation_fields(&body, &[], &model).is_err()
+            reject_generation_fields(&body, Route::OllamaChat, &model).is_err()
         };
         assert!(!is_refused("{{ messages }}"), "{body}");
         assert_eq!(is_refused("<think>"), requests_thinking, "{body}");

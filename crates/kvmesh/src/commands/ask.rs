@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use kvmesh_core::template::normalize_text;
+use kvmesh_engine::PromptChange;
 use kvmesh_node::{PromptProgress, TokenSources};
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -113,7 +114,7 @@ pub fn ask_question(options: AskOptions, output: Output) -> anyhow::Result<()> {
     // Absent from the answer of a box with 0.4.0.
     let wait = Wait::deserialize(&event["kvmesh_wait"]).ok();
     output.print_result(
-        json!({"answer": answer, "done_reason": event["done_reason"], "prefill_time_s": ttft_s, "kvmesh": sources, "kvmesh_wait": wait}),
+        json!({"answer": answer, "done_reason": event["done_reason"], "prefill_time_s": ttft_s, "kvmesh": event["kvmesh"], "kvmesh_wait": wait}),
         "",
     )?;
     if !output.is_json {
@@ -121,6 +122,10 @@ pub fn ask_question(options: AskOptions, output: Output) -> anyhow::Result<()> {
             eprintln!(
                 "warning: the answer is cut off: it reached --max-tokens or the end of the context, or kept repeating itself."
             );
+        }
+        let changes = Vec::deserialize(&event["kvmesh"]["prompt_changes"]);
+        for change in changes.unwrap_or_default() {
+            eprintln!("warning: {}.", describe_change(change));
         }
         let saving = (wait.filter(|wait| wait.saved_time_s >= 0.05))
             .map(|wait| format!(" The cache saved {:.1} s.", wait.saved_time_s))
@@ -131,6 +136,17 @@ pub fn ask_question(options: AskOptions, output: Output) -> anyhow::Result<()> {
         );
     }
     Ok(())
+}
+
+fn describe_change(change: PromptChange) -> &'static str {
+    match change {
+        PromptChange::ToolsShortened => {
+            "the model read one line for each tool, because the definitions did not fit the context"
+        }
+        PromptChange::ControlCharactersReplaced => {
+            "the model read symbols instead of control characters that its vocabulary lacks"
+        }
+    }
 }
 
 /// Another box's template can dictate the answer, which therefore must not control a terminal.

@@ -22,6 +22,7 @@ mod known_faults;
 mod limits;
 mod named_templates;
 mod operator_commands;
+mod request_fields;
 mod shared_texts;
 mod signals;
 mod structured_output;
