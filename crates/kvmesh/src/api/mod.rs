@@ -7,6 +7,7 @@ mod body;
 mod conversation;
 mod dashboard;
 mod error;
+mod field_names;
 mod generation;
 mod json_limits;
 mod management;
@@ -17,6 +18,7 @@ pub(crate) mod named_templates;
 mod ollama;
 mod openai;
 mod records;
+mod request;
 mod sampling;
 mod schemas;
 mod shutdown;
@@ -101,9 +103,8 @@ pub async fn create_router(
         model_size_bytes: config
             .model
             .path
-            .as_ref()
-            .and_then(|path| path.metadata().ok())
-            .map_or(0, |metadata| metadata.len()),
+            .as_deref()
+            .map_or(0, crate::model::count_model_bytes),
         start_time: read_wall_clock(),
     });
     let generation_router = openai::create_generation_router()

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use kvmesh_core::template::normalize_text;
+use kvmesh_engine::PromptChange;
 use kvmesh_node::{PromptProgress, TokenSources, WaitCause};
 use parking_lot::Mutex;
 use serde::Deserialize;
@@ -125,6 +126,10 @@ pub fn ask_question(options: AskOptions, output: Output) -> anyhow::Result<()> {
                 "warning: the template may be outdated, because the box could not check for a newer one; run `kvmesh doctor`."
             );
         }
+        let changes = Vec::deserialize(&event["kvmesh"]["prompt_changes"]);
+        for change in changes.unwrap_or_default() {
+            eprintln!("warning: {}.", describe_change(change));
+        }
         let saving = (wait.filter(|wait| wait.saved_time_s >= 0.05))
             .map(|wait| format!(" The cache saved {:.1} s.", wait.saved_time_s))
             .unwrap_or_default();
@@ -134,6 +139,17 @@ pub fn ask_question(options: AskOptions, output: Output) -> anyhow::Result<()> {
         );
     }
     Ok(())
+}
+
+fn describe_change(change: PromptChange) -> &'static str {
+    match change {
+        PromptChange::ToolsShortened => {
+            "the model read one line for each tool, because the definitions did not fit the context"
+        }
+        PromptChange::ControlCharactersReplaced => {
+            "the model read symbols instead of control characters that its vocabulary lacks"
+        }
+    }
 }
 
 /// Another box's template can dictate the answer, which therefore must not control a terminal.
