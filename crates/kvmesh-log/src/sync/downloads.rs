@@ -22,7 +22,7 @@ const MAX_HOLDER_COUNT: usize = 8;
 const MAX_INFORMED_PEER_COUNT: usize = 64;
 /// Each query has its own blob and its own holder. One more may go to a distant holder.
 const MAX_NEARBY_QUERY_COUNT: usize = 3;
-const MAX_EXPEDITED_QUERY_COUNT: usize = 6;
+const MAX_EXPEDITED_QUERY_COUNT: usize = 5;
 const MAX_PARTIAL_COUNT: usize = 16;
 /// So that one holder cannot evict the chunks of the others.
 const MAX_PARTIAL_COUNT_PER_PEER: usize = 3;
@@ -32,6 +32,10 @@ const DISTANT_WINDOW_SIZE: usize = 2;
 const CONGESTED_WINDOW_SIZE: usize = 4;
 /// A window shrinks so that its chunks, each as slow as the first, take at most this long.
 const MAX_WINDOW_DURATION: Duration = Duration::from_secs(1);
+/// A longer round trip means that several downloads share a slow link. Each then pauses for this
+/// multiple of the excess, which keeps the queue short for revocations and commands.
+const QUEUEING_PAUSE_FACTOR: u32 = 4;
+const MAX_QUEUEING_PAUSE: Duration = Duration::from_secs(30);
 /// A download passes to its next holder this often, so that a slow or dishonest one cannot keep it.
 const HOLDER_TURN_DURATION: Duration = Duration::from_secs(8);
 /// A blob usually reaches a neighbor within this time of its entry. Until then, a box asks no peer
@@ -120,6 +124,7 @@ struct Query {
     blob: BlobRef,
     awaited_indices: Vec<u8>,
     has_chunk: bool,
+    send_time: Instant,
     /// `None` while the request waits for its permit.
     deadline: Option<Instant>,
 }
@@ -313,7 +318,7 @@ impl BlobDownloads {
         let busy_blobs: Vec<_> = queries.clone().map(|(_, query)| query.blob).collect();
         let nearby_query_count = queries.filter(|(peer, _)| is_nearby(peer)).count();
         let has_distant_query = busy_blobs.len() > nearby_query_count;
-        let is_under_load = is_congested || self.downloads.len() > 1;
+        let is_under_load = is_congested || self.downloads.values().filter(|download| !download.holders.is_empty()).count() > 1;
         let is_available = |peer: &NodeId| {
             self.sources
                 .get(peer)
@@ -372,6 +377,7 @@ impl BlobDownloads {
             blob,
             awaited_indices: indices.clone(),
             has_chunk: false,
+            send_time: now,
             deadline: None,
         });
         Some(ChunkQuery {
@@ -404,6 +410,7 @@ impl BlobDownloads {
         let timeout = 3 * source.round_trip_time.unwrap_or(INITIAL_ROUND_TRIP_TIME);
         let timeout = timeout.clamp(MIN_RESPONSE_TIMEOUT, MAX_RESPONSE_TIMEOUT);
         if let Some(query) = &mut source.query {
+            query.send_time = now;
             query.deadline = Some(now + timeout.max(loss_timeout));
         }
         source.silence_start_time.get_or_insert(now);
@@ -468,28 +475,13 @@ impl BlobDownloads {
         {
             holder.turn_count += 1;
         }
-        let source = self.sources.entry(peer).or_default();
-        source.silence_start_time = None;
-        source.retry_time = None;
-        if let Some(query) = source.query.as_mut().filter(|query| query.blob == blob) {
-            let count = query.awaited_indices.len();
-            query
-                .awaited_indices
-                .retain(|index| *index != chunk.index && *index < chunk.chunk_count);
-            if query.awaited_indices.len() < count && query.deadline.is_some() {
-                let timeout = 2 * source.round_trip_time.unwrap_or(INITIAL_ROUND_TRIP_TIME);
-                query.has_chunk = true;
-                query.deadline = Some(now + timeout.clamp(MIN_CHUNK_TIMEOUT, MAX_RESPONSE_TIMEOUT));
-            }
-            source
-                .query
-                .take_if(|query| query.awaited_indices.is_empty());
-        }
+        let is_exclusive = download.is_exclusive;
+        self.record_arrival(peer, blob, &chunk, now);
 
         let index = self.partials.iter().position(|partial| {
             (partial.blob, partial.encoding_id) == (blob, chunk.encoding_id)
                 && partial.chunks.len() == chunk_count
-                && (!download.is_exclusive || partial.first_sender == peer)
+                && (!is_exclusive || partial.first_sender == peer)
         });
         let mut partial = match index {
             Some(index) => self.partials.remove(index),
@@ -503,11 +495,35 @@ impl BlobDownloads {
         partial.chunks[usize::from(chunk.index)].get_or_insert(chunk.data);
         let parts: Option<Vec<_>> = partial.chunks.iter().map(Option::as_deref).collect();
         if let Some(parts) = parts {
-            download.is_complete = true;
+            self.downloads.get_mut(&blob)?.is_complete = true;
             return Some(EncodedBlob::from_bytes(blob, parts.concat().into()));
         }
         self.insert_partial(partial);
         None
+    }
+
+    fn record_arrival(&mut self, peer: NodeId, blob: BlobRef, chunk: &Chunk, now: Instant) {
+        let source = self.sources.entry(peer).or_default();
+        let round_trip_time = source.round_trip_time.unwrap_or(INITIAL_ROUND_TRIP_TIME);
+        let deadline = now + (2 * round_trip_time).clamp(MIN_CHUNK_TIMEOUT, MAX_RESPONSE_TIMEOUT);
+        let pause = QUEUEING_PAUSE_FACTOR * round_trip_time.saturating_sub(MAX_WINDOW_DURATION);
+        source.silence_start_time = None;
+        source.retry_time = (!pause.is_zero()).then_some(now + pause.min(MAX_QUEUEING_PAUSE));
+        if let Some(query) = source.query.as_mut().filter(|query| query.blob == blob) {
+            let count = query.awaited_indices.len();
+            query.awaited_indices.retain(|index| *index != chunk.index && *index < chunk.chunk_count);
+            if query.awaited_indices.len() < count && query.deadline.is_some() {
+                query.has_chunk = true;
+                query.deadline = Some(deadline);
+            }
+            source.query.take_if(|query| query.awaited_indices.is_empty());
+        }
+        // On a slow link, the chunks of the other holders are queued behind this one.
+        let other_sources = self.sources.iter_mut().filter(|(other, _)| **other != peer);
+        for query in other_sources.filter_map(|(_, source)| source.query.as_mut()) {
+            let extended_deadline = deadline.min(query.send_time + MAX_RESPONSE_TIMEOUT);
+            query.deadline = query.deadline.map(|time| time.max(extended_deadline));
+        }
     }
 
     fn insert_partial(&mut self, partial: Partial) {

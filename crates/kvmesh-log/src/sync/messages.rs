@@ -71,7 +71,7 @@ pub enum Request {
     GetChunks(ChunkRequest),
     /// There is no response.
     Chunk(Chunk),
-    /// Like `Push`, but the response is a [`StoreStatus`]. The blobs of the offered entries must be
+    /// Like `Push`, but the response has a [`StoreStatus`] per entry. The blobs of the offered entries must be
     /// stored too, except those of `blobless_ids`, which the sender lacks.
     Store {
         summary: Summary,
@@ -103,7 +103,7 @@ pub struct PeerState {
 pub enum StoreStatus {
     Stored,
     Pending,
-    /// The receiver does not admit some of the entries, and has stored the others.
+    /// The receiver does not admit the entry.
     Refused,
     WriteFailed,
 }

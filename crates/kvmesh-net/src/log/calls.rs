@@ -80,8 +80,9 @@ impl Log {
         let transport = self.transport();
         let payload = encode(request);
         if policy.is_urgent() {
-            // It yields neither to congestion nor to the pacing of first contacts.
-            let timeout = policy.max_interval * policy.attempt_count;
+            // Its first attempt yields neither to congestion nor to the pacing of first contacts.
+            let interval = policy.max_interval.max(transport.get_loss_timeout(&peer));
+            let timeout = interval * policy.attempt_count;
             let call = transport.call(peer, Service::Log, &payload, policy.attempt_count, timeout);
             return decode(&call.await.ok()?).ok();
         }

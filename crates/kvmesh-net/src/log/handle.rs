@@ -16,10 +16,11 @@ use super::blobs::EncodingCache;
 use super::currency::CurrencyMonitor;
 use super::directory::MemberDirectory;
 use super::persistence::StoredLog;
+use super::pull::SharedMerges;
 use super::push::PendingPushes;
 use super::replica::{Replica, Topology};
 use super::segments::Segments;
-use super::store::StoreTasks;
+use super::store::StoreQueues;
 use super::templates::TemplateTexts;
 use crate::transport::{Service, Transport};
 
@@ -49,7 +50,8 @@ pub(super) struct Inner {
     pub segments: tokio::sync::Mutex<Segments>,
     pub encodings: tokio::sync::Mutex<EncodingCache>,
     pub pending_pushes: Mutex<PendingPushes>,
-    pub store_tasks: Mutex<StoreTasks>,
+    pub merges: SharedMerges,
+    pub store_queues: Mutex<StoreQueues>,
     pub template_texts: TemplateTexts,
     /// One channel per subscriber, because a channel wakes its receivers in random order.
     subscribers: Mutex<Vec<watch::Sender<()>>>,
@@ -82,7 +84,8 @@ impl Log {
             segments: stored.segments.into(),
             encodings: Default::default(),
             pending_pushes: Mutex::default(),
-            store_tasks: Mutex::default(),
+            merges: SharedMerges::default(),
+            store_queues: Mutex::default(),
             template_texts: TemplateTexts::default(),
             subscribers: Mutex::default(),
             driver_wakeup: Notify::new(),

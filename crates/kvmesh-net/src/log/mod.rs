@@ -17,6 +17,7 @@ mod replica;
 mod segments;
 mod server;
 mod store;
+mod store_server;
 mod templates;
 
 pub use currency::CurrencyMonitor;

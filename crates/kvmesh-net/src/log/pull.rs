@@ -1,6 +1,7 @@
 //! Downloads the entries that only a peer has.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,10 +11,13 @@ use kvmesh_log::sync::{
     decode_entry_pages,
 };
 use kvmesh_log::{BlobRef, Entry, EntryError, EntryId, Insertion, MAX_ENTRY_BYTES};
+use kvmesh_platform::LockMap;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::calls::CallPolicy;
 use super::handle::Log;
+use super::replica::Rejection;
 
 /// Beyond one per new entry. Two levels of ranges take 1,057, so only a dishonest peer needs more.
 const MAX_LISTING_COUNT: usize = 2048;
@@ -24,12 +28,19 @@ const IMPORT_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub(super) struct FetchOutcome {
-    /// The peer no longer has these.
-    pub absent_ids: Vec<EntryId>,
-    /// This box does not admit these. Obsolete entries do not count.
-    pub refused_ids: Vec<EntryId>,
+struct FetchOutcome {
+    /// Whether the peer no longer has one of the entries.
+    has_absent_entry: bool,
     added_count: usize,
+}
+
+/// Lets concurrent merges with one peer share their requests.
+#[derive(Default)]
+pub(super) struct SharedMerges {
+    locks: LockMap<NodeId>,
+    /// The number of the last finished merge with each peer, and its result.
+    results: Mutex<BTreeMap<NodeId, (u64, Option<PeerState>)>>,
+    started_count: AtomicU64,
 }
 
 /// Ends the download of a candidate blob, also if its pull is cancelled.
@@ -52,8 +63,18 @@ impl Log {
         if peer == self.local_id() {
             return Some(self.get_peer_state());
         }
-        self.pull_entries(peer, CallPolicy::READ, CallPolicy::CONTINUED_READ)
-            .await
+        let merges = &self.inner.merges;
+        let earlier_count = merges.started_count.load(Ordering::Relaxed);
+        let _guard = merges.locks.lock_key(peer).await;
+        if let Some(&(number, result)) = merges.results.lock().get(&peer)
+            && number >= earlier_count
+        {
+            return result;
+        }
+        let number = merges.started_count.fetch_add(1, Ordering::Relaxed);
+        let result = self.pull_entries(peer, CallPolicy::READ, CallPolicy::CONTINUED_READ).await;
+        merges.results.lock().insert(peer, (number, result));
+        result
     }
 
     /// Like [`Self::merge_with`], but yields to congestion and to the pacing of first contacts.
@@ -131,7 +152,7 @@ impl Log {
             pending_ranges.extend(ranges);
             let summary = Some(&response.summary);
             let outcome = self.fetch_entries(peer, &ids, summary, policy).await?;
-            is_complete &= outcome.absent_ids.is_empty();
+            is_complete &= !outcome.has_absent_entry;
             remaining_count = (remaining_count + outcome.added_count).checked_sub(1)?;
             let Some(next_range) = pending_ranges.pop() else {
                 break;
@@ -151,7 +172,7 @@ impl Log {
 
     /// Downloads and inserts those of the entries `ids` that this box lacks. Without the `summary`
     /// of `peer`, it is taken to have their blobs.
-    pub(super) async fn fetch_entries(
+    async fn fetch_entries(
         &self,
         peer: NodeId,
         ids: &[EntryId],
@@ -186,7 +207,7 @@ impl Log {
             for (id, item) in std::iter::zip(remaining_ids.drain(..items.len()), items) {
                 match item {
                     Some(encoded) => received.push((id, encoded)),
-                    None => outcome.absent_ids.push(id),
+                    None => outcome.has_absent_entry = true,
                 }
             }
             self.accept_entries(peer, &received, summary, policy, &mut outcome)
@@ -230,7 +251,7 @@ impl Log {
             match result {
                 Ok(Insertion::Added { .. }) => outcome.added_count += 1,
                 Ok(_) => {}
-                Err(_) => outcome.refused_ids.push(entry.id()),
+                Err(_) => self.lock_replica().record_rejection(entry.id(), Rejection::Refused),
             }
         }
         let ids: Vec<_> = entries.iter().map(|entry| entry.id()).collect();

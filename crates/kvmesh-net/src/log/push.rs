@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::sync::{MAX_OFFERED_ID_COUNT, Offer, Request, SetDigest, Summary};
-use kvmesh_log::{BlobRef, Entry, EntryId, Insertion};
+use kvmesh_log::{BlobRef, Entry, EntryId};
 use tokio::sync::oneshot;
 
 use super::handle::Log;
@@ -101,7 +101,6 @@ impl Log {
         summary: &Summary,
         offer: Offer,
     ) -> Vec<EntryId> {
-        let mut obsolete_ids = Vec::new();
         let mut ids = match offer {
             Offer::Ids(ids) => ids,
             Offer::Entries(encodings) => {
@@ -110,14 +109,10 @@ impl Log {
                     .iter()
                     .map_while(|encoded| Entry::verify(&self.operator_key(), encoded).ok())
                     .collect();
-                let results = self.insert_entries(Some(peer), &entries, &[]);
-                for (entry, result) in std::iter::zip(&entries, results) {
-                    obsolete_ids.extend((result == Ok(Insertion::Obsolete)).then(|| entry.id()));
-                }
+                self.insert_entries(Some(peer), &entries, &[]);
                 entries.iter().map(|entry| entry.id()).collect()
             }
         };
-        ids.retain(|id| !obsolete_ids.contains(id));
         ids.truncate(MAX_OFFERED_ID_COUNT);
         self.lock_replica().handle_summary(peer, summary, &ids);
         self.inner.driver_wakeup.notify_one();

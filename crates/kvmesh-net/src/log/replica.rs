@@ -21,6 +21,8 @@ const PUBLISHED_TEXT_RANK: u8 = 0;
 const OTHER_HEAD_RANK: u8 = 1;
 const HISTORY_RANK: u8 = 2;
 
+const MAX_REJECTION_COUNT: usize = 256;
+
 pub(super) fn get_time() -> Instant {
     tokio::time::Instant::now().into_std()
 }
@@ -39,6 +41,13 @@ pub(super) enum BlobState {
     Durable,
     /// The last read failed. The file may be intact, so it stays while a copy is downloaded.
     Unreadable,
+}
+
+/// Why an entry of a peer was not inserted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Rejection {
+    Obsolete,
+    Refused,
 }
 
 /// A blob that would prove an imported entry.
@@ -63,6 +72,8 @@ pub(super) struct Replica {
     pub unsaved_ids: BTreeSet<EntryId>,
     /// The entries that only an earlier process has written. See [`BlobState::Loaded`].
     pub loaded_ids: BTreeSet<EntryId>,
+    /// Newest first.
+    pub rejections: VecDeque<(EntryId, Rejection)>,
     pub is_voter: bool,
     members: Arc<[Arc<Member>]>,
     name_budget: ReceiverBudget,
@@ -85,6 +96,7 @@ impl Replica {
             candidates: BTreeMap::new(),
             unsaved_ids: BTreeSet::new(),
             loaded_ids: BTreeSet::new(),
+            rejections: VecDeque::new(),
             is_voter: false,
             members: Arc::default(),
             name_budget: ReceiverBudget::new(),
@@ -147,6 +159,16 @@ impl Replica {
         self.blobs.contains_key(blob)
     }
 
+    pub fn get_rejection(&self, id: &EntryId) -> Option<Rejection> {
+        let (_, rejection) = self.rejections.iter().find(|(other, _)| other == id)?;
+        (!self.register.contains(id)).then_some(*rejection)
+    }
+
+    pub fn record_rejection(&mut self, id: EntryId, rejection: Rejection) {
+        self.rejections.push_front((id, rejection));
+        self.rejections.truncate(MAX_REJECTION_COUNT);
+    }
+
     pub fn is_required(&self, blob: &BlobRef) -> bool {
         self.required_blobs.contains(blob)
     }
@@ -162,6 +184,11 @@ impl Replica {
             .iter()
             .map(|entry| self.insert_entry(entry, source.is_some()))
             .collect();
+        for (entry, result) in std::iter::zip(entries, &results) {
+            if *result == Ok(Insertion::Obsolete) {
+                self.record_rejection(entry.id(), Rejection::Obsolete);
+            }
+        }
         let new_entries: Vec<_> = std::iter::zip(entries, &results)
             .filter(|(_, result)| matches!(result, Ok(Insertion::Added { .. })))
             .map(|(entry, _)| entry)
@@ -313,9 +340,9 @@ impl Replica {
 
     /// `peer` has sent `summary` together with `ids`, after this box has inserted those.
     pub fn handle_summary(&mut self, peer: NodeId, summary: &Summary, ids: &[EntryId]) {
-        let register = &self.register;
-        self.machine
-            .handle_offer(peer, ids, |id| !register.contains(id));
+        let is_missing = |id: &&EntryId| !self.register.contains(id) && self.get_rejection(id).is_none();
+        let missing_ids: Vec<_> = ids.iter().filter(is_missing).copied().collect();
+        self.machine.handle_offer(peer, ids, |id| missing_ids.contains(id));
         self.machine.handle_digest(peer, summary.digest, get_time());
         self.add_holder(peer, summary, ids);
     }

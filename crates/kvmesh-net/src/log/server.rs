@@ -77,9 +77,7 @@ impl Log {
                     blobless_ids,
                 } => {
                     let ids = self.receive_offer(peer, &summary, offer);
-                    let task = self
-                        .clone()
-                        .answer_store(peer, ids, blobless_ids, responder);
+                    let task = self.clone().answer_store(ids, blobless_ids, responder);
                     spawn(Box::pin(task));
                 }
                 Request::MarkVoter(summary) => {
