@@ -248,6 +248,7 @@ impl ChatRequest {
 pub struct Answer {
     pub text: String,
     pub first_token_time: Instant,
+    pub end_time: Instant,
     pub sources: TokenSources,
     pub template: StatedTemplate,
 }

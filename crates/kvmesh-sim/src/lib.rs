@@ -22,6 +22,8 @@ mod memo;
 mod network;
 mod part_pool;
 mod process;
+mod runtime;
+mod site;
 mod trace;
 
 pub use address::{Destination, get_node_address, get_node_ip, resolve_destination};
@@ -30,18 +32,6 @@ pub use heap::{CountingAllocator, get_heap_bytes, release_free_memory};
 pub use link::{Counters, HwmpConfig, LinkConfig, LinkFault, LinkModel, MacConfig, Topology};
 pub use network::{DeliveryFaults, SimNetwork};
 pub use part_pool::PartPool;
+pub use runtime::{create_simulation_runtime, run_simulation};
+pub use site::Site;
 pub use trace::TracedEvent;
-
-/// Returns a single-threaded runtime whose clock advances only when all tasks wait.
-pub fn create_simulation_runtime() -> tokio::runtime::Runtime {
-    tokio::runtime::Builder::new_current_thread()
-        .enable_time()
-        .start_paused(true)
-        .build()
-        .expect("a runtime without an I/O driver acquires no resources")
-}
-
-/// Runs `future` on a new runtime from [`create_simulation_runtime`].
-pub fn run_simulation<T>(future: impl Future<Output = T>) -> T {
-    create_simulation_runtime().block_on(future)
-}

@@ -15,7 +15,7 @@ thread_local! {
 }
 
 /// Allocates nothing after its creation, because that would count toward a simulated node's heap.
-struct Memo {
+pub(crate) struct Memo {
     /// Direct-mapped. Each has an input's digest, and its output's offsets in all that was written.
     slots: Vec<(Digest, Range<usize>)>,
     /// The latest outputs. None wraps around the end.
@@ -58,6 +58,12 @@ pub(crate) fn enable_memoization(slot_count: usize) {
         ring: vec![0; slot_count * RING_BYTES_PER_SLOT],
         written_bytes: 0,
     }));
+}
+
+/// Exchanges this thread's cache with `memo`.
+pub(crate) fn swap_memo(memo: &mut Option<Memo>) {
+    set_memoizer(get_or_compute);
+    MEMO.with_borrow_mut(|own_memo| std::mem::swap(own_memo, memo));
 }
 
 fn get_or_compute(function_name: &str, input: &[u8], compute: Computation) -> Option<Vec<u8>> {

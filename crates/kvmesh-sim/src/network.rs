@@ -149,8 +149,20 @@ impl SimNetwork {
 
     /// Every node's address has `port`. Destination ports are ignored.
     pub fn with_port(config: LinkConfig, port: u16) -> Self {
-        crate::memo::enable_memoization(config.node_count * MEMO_SLOTS_PER_NODE);
-        let mut rng = Xoshiro256PlusPlus::seed_from_u64(config.seed.rotate_left(32));
+        Self::create(config, port, None)
+    }
+
+    /// With `zone_index`, only the nodes of that zone may start.
+    pub(crate) fn create(config: LinkConfig, port: u16, zone_index: Option<usize>) -> Self {
+        let mut model = LinkModel::new(&config);
+        let mut node_count = config.node_count;
+        if let Some(zone_index) = zone_index {
+            model.restrict_to_zone(zone_index);
+            node_count = config.topology.get_zone_size(node_count);
+        }
+        crate::memo::enable_memoization(node_count * MEMO_SLOTS_PER_NODE);
+        let seed = config.seed.rotate_left(32) ^ zone_index.unwrap_or(0) as u64;
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
         let hosts = (0..config.node_count).map(|_| Host {
             disk: SimDisk::new(rng.random()),
             process: None,
@@ -159,7 +171,7 @@ impl SimNetwork {
             receive_waker: None,
         });
         let state = State {
-            model: LinkModel::new(&config),
+            model,
             port,
             hosts: hosts.collect(),
             classify_packet: |_| 0,

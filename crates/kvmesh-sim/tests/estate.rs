@@ -2,9 +2,13 @@
 //!
 //! A full frame takes 1,700 µs on a radio link of 8 Mbps, and 120 µs + 2 ms on a cable.
 
-use bytes::Bytes;
-use kvmesh_sim::{HwmpConfig, LinkConfig, LinkFault, LinkModel, Topology, get_node_ip};
 use std::time::Duration;
+
+use bytes::Bytes;
+use kvmesh_sim::{
+    HwmpConfig, LinkConfig, LinkFault, LinkModel, Site, Topology, get_node_address, get_node_ip,
+};
+use rand::RngExt;
 
 const RADIO_US: u64 = 1700;
 const CABLE_US: u64 = 2120;
@@ -90,4 +94,69 @@ fn each_zone_discovers_its_own_part_of_a_path() {
     assert_eq!(model.take_counters().path_floods, 2);
     assert_eq!(deliver_frames(&mut model, &[(9, 500)]).len(), 1);
     assert_eq!(model.take_counters().path_floods, 0);
+}
+
+/// Returns how long a full frame from `source` takes to `destination`, in the zones' own time.
+async fn measure_delay(site: &Site, source: usize, destination: usize) -> Duration {
+    let receive = site.run_in_zone(destination, move |network| async move {
+        let socket = network.start_node(destination).socket;
+        std::future::poll_fn(|context| socket.poll_receive(context))
+            .await
+            .unwrap();
+        network.get_elapsed_time()
+    });
+    let send = async {
+        tokio::time::sleep(Duration::from_millis(1001)).await;
+        site.call_in_zone(source, move |network| {
+            let socket = network.start_node(source).socket;
+            socket.send(
+                get_node_address(destination),
+                Bytes::from_static(&[0; 1472]),
+            );
+        });
+        site.get_elapsed_time()
+    };
+    let (receive_time, send_time) = futures::join!(receive, send);
+    receive_time - send_time
+}
+
+#[test]
+fn parallel_zones_keep_exact_times_except_for_the_relaxed_cable() {
+    let config = LinkConfig {
+        topology: Topology::Estate,
+        ..LinkConfig::flat(1000)
+    };
+    let delays = Site::run(config, 7400, async |site| {
+        let mut delays = vec![
+            measure_delay(&site, 501, 502).await,
+            measure_delay(&site, 1, 751).await,
+        ];
+        site.use_exact_cables();
+        delays.push(measure_delay(&site, 1, 751).await);
+        let counters = site.get_counters();
+        assert_eq!((counters.count_packets(), counters.frames), (3, 5));
+        delays
+    });
+    // A delivery waits for the next millisecond.
+    let exact_ms = (2 * RADIO_US + 2 * CABLE_US).div_ceil(1000);
+    assert_eq!(
+        delays,
+        [2, exact_ms + 198, exact_ms].map(Duration::from_millis)
+    );
+}
+
+#[test]
+fn nodes_at_the_same_offset_of_two_zones_draw_different_numbers() {
+    let config = LinkConfig {
+        topology: Topology::Estate,
+        ..LinkConfig::flat(1000)
+    };
+    Site::run(config, 7400, async |site| {
+        let draw_number = |node| {
+            site.run_in_zone(node, move |network| async move {
+                network.start_node(node).fork_rng().random::<u64>()
+            })
+        };
+        assert_ne!(draw_number(0).await, draw_number(500).await);
+    });
 }

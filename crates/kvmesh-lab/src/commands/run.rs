@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use kvmesh_sim::{MacConfig, create_simulation_runtime, release_free_memory, run_simulation};
-use tokio::runtime::Runtime;
+use kvmesh_platform::Disk;
+use kvmesh_sim::{MacConfig, release_free_memory, run_simulation};
 use tokio::time::Instant;
 
 use super::outcome::to_exit_code;
@@ -77,13 +78,12 @@ pub fn simulate_workload(options: ReplayOptions) -> Result<ExitCode> {
         memory_bytes: workload.scenario.node_count as u64 * SIMULATED_NODE_MEMORY_BYTES,
         file_descriptor_count: 16,
     })?;
-    let evidence = run_simulation(async {
-        let replay = Replay::new(&workload, &settings);
-        let cluster = SimulatedCluster::start(&settings, true).await?;
-        replay.replay_history(&cluster).await?;
-        replay.replay_measured(&cluster, Instant::now()).await?;
-        replay.finish().await
+    let replay = Replay::new(&workload, &settings);
+    SimulatedCluster::run(&settings, true, async |cluster| {
+        replay.replay_history(cluster).await?;
+        replay.replay_measured(cluster, Instant::now()).await
     })?;
+    let evidence = run_simulation(replay.finish())?;
     let report = Report::new(&workload, &settings, &evidence)?;
     finish_run(&options, &report, &evidence)
 }
@@ -115,7 +115,7 @@ pub fn run_workload(options: RunOptions) -> Result<ExitCode> {
     let log_progress =
         |message: &str| eprintln!("[{:4.0} s] {message}", start_time.elapsed().as_secs_f64());
     let replay = Replay::new(&workload, &settings);
-    let simulation = match model {
+    let simulated_disks = match model {
         Some(model) => {
             replay.set_real_model(model);
             None
@@ -137,18 +137,10 @@ pub fn run_workload(options: RunOptions) -> Result<ExitCode> {
         ..EngineSettings::default()
     };
     let cluster = ProcessCluster::new(&settings, engine, directory.path())?;
-    let has_simulated_history = simulation.is_some();
-    if let Some((simulation_runtime, simulation)) = simulation {
-        simulation_runtime.block_on(async {
-            let simulation = simulation;
-            for node in 0..settings.scenario.node_count {
-                cluster
-                    .move_files_from(node, &*simulation.get_disk(node))
-                    .await?;
-                release_free_memory();
-            }
-            anyhow::Ok(())
-        })?;
+    let has_simulated_history = simulated_disks.is_some();
+    for (node, disk) in simulated_disks.into_iter().flatten().enumerate() {
+        run_simulation(cluster.move_files_from(node, &*disk))?;
+        release_free_memory();
     }
     release_free_memory();
 
@@ -179,19 +171,15 @@ pub fn run_workload(options: RunOptions) -> Result<ExitCode> {
 }
 
 /// The simulator forms the mesh and replays the history. Processes continue on its nodes' disks.
-fn simulate_history(
-    replay: &Replay,
-    settings: &ClusterSettings,
-) -> Result<(Runtime, SimulatedCluster)> {
-    let runtime = create_simulation_runtime();
-    let simulation = runtime.block_on(async {
-        let simulation = SimulatedCluster::start(settings, false).await?;
-        replay.replay_history(&simulation).await?;
-        simulation.flush_nodes().await;
-        replay.suspend_cluster(&simulation).await?;
-        anyhow::Ok(simulation)
-    })?;
-    Ok((runtime, simulation))
+fn simulate_history(replay: &Replay, settings: &ClusterSettings) -> Result<Vec<Arc<dyn Disk>>> {
+    SimulatedCluster::run(settings, false, async |cluster| {
+        replay.replay_history(cluster).await?;
+        cluster.flush_nodes().await;
+        replay.suspend_cluster(cluster).await?;
+        Ok((0..cluster.count_nodes())
+            .map(|node| cluster.get_disk(node))
+            .collect())
+    })
 }
 
 /// Loads the workload and copies it to the output directory.

@@ -48,6 +48,7 @@ pub async fn send_chat_request(
                 return Ok(Answer {
                     text,
                     first_token_time: first_token_time.context("the answer is empty")?,
+                    end_time: Instant::now(),
                     sources: sources.context("the stream has no usage chunk")?,
                     template,
                 });

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{Phase, Task};
 use crate::cluster::{ChatRequest, StatedTemplate};
@@ -60,6 +60,7 @@ impl<'a> Phase<'a> {
             let mut earlier_turns = conversation.lock().await;
             request.turns.splice(..0, earlier_turns.iter().cloned());
             let mut template = StatedTemplate::default();
+            let mut end_time = None;
             let mut sent_s = event.at_s;
             let response = async {
                 drop(fault_lock.lock().await);
@@ -72,22 +73,23 @@ impl<'a> Phase<'a> {
                 .with_context(|| format!("no complete answer within {PROMPT_TIMEOUT:?}"))?
             };
             let outcome = tokio::select! {
-                biased;
-                () = outage.cancelled() => PromptOutcome::NodeDown,
-                result = response => match result {
-                    Ok(answer) => {
-                        earlier_turns.extend([prompt.user_text.clone(), answer.text.clone()]);
-                        template = answer.template;
-                        PromptOutcome::Answered {
-                            text: answer.text,
-                            ttft_s: self.convert_time(answer.first_token_time) - event.at_s,
-                            sources: answer.sources,
-                            is_identical: false,
-                        }
-                    }
-                    Err(error) => PromptOutcome::Failed { cause: format!("{error:#}") },
-                },
-            };
+                            biased;
+                            () = outage.cancelled() => PromptOutcome::NodeDown,
+                            result = response => match result {
+                                Ok(answer) => {
+                                    earlier_turns.extend([prompt.user_text.clone(), answer.text.clone()]);
+                                    template = answer.template;
+            end_time = Some(answer.end_time);
+                                    PromptOutcome::Answered {
+                                        text: answer.text,
+                                        ttft_s: self.convert_time(answer.first_token_time) - event.at_s,
+                                        sources: answer.sources,
+                                        is_identical: false,
+                                    }
+                                }
+                                Err(error) => PromptOutcome::Failed { cause: format!("{error:#}") },
+                            },
+                        };
             self.replay
                 .evidence
                 .borrow_mut()
@@ -99,7 +101,7 @@ impl<'a> Phase<'a> {
                     is_measured: event.at_s >= 0.0,
                     at_s: event.at_s,
                     sent_s,
-                    finished_s: self.get_time_s(),
+                    finished_s: self.convert_time(end_time.unwrap_or_else(Instant::now)),
                     variant,
                     request,
                     template,

@@ -22,6 +22,7 @@ impl Cluster for SlowStartCluster {
         Ok(Answer {
             text: "wrong".into(),
             first_token_time: Instant::now(),
+            end_time: Instant::now(),
             sources: Default::default(),
             template: Default::default(),
         })

@@ -70,6 +70,6 @@ async fn create_snapshot(settings: &ClusterSettings) -> Result<Snapshot> {
     cluster.enrol_nodes(None).await?;
     cluster.commission_nodes().await?;
     cluster.flush_nodes().await;
-    let read_files = |node| cluster.network.get_disk(node).copy_files("");
+    let read_files = |node| cluster.network().get_disk(node).copy_files("");
     Ok((0..settings.scenario.node_count).map(read_files).collect())
 }

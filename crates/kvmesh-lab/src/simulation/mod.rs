@@ -4,6 +4,7 @@
 //! timers round up to 1 ms. Blocks are stored in compact form, but have their full size on the
 //! links and in the budgets. Nodes share a cache of valid signatures, which changes no result.
 
+mod client;
 mod mesh_cache;
 mod progress;
 
@@ -16,25 +17,25 @@ use anyhow::{Context, Result, bail, ensure};
 use async_trait::async_trait;
 use futures::future::try_join_all;
 use kvmesh_core::trace::Event;
+use kvmesh_engine::Engine;
 use kvmesh_engine::stand_in::{self, StandInConfig};
-use kvmesh_engine::{Engine, Sampling};
 use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig, Operator};
 use kvmesh_net::neighbors::NeighborConfig;
-use kvmesh_node::{CompletionEvent, CompletionRequest, Node, NodeConfig, TokenSources};
-use kvmesh_platform::Disk;
-use kvmesh_sim::{ExternalDisk, PartPool, SimNetwork};
+use kvmesh_node::{Node, NodeConfig};
+use kvmesh_platform::{Disk, Platform};
+use kvmesh_sim::{ExternalDisk, PartPool, SimNetwork, Site};
 use kvmesh_store::format::FileName;
 use tokio::time::Instant;
 
 use crate::baselines::Baseline;
 use crate::cluster::{
     Answer, ChatRequest, Cluster, ClusterSettings, JOIN_NODE, ModelVariant, QUEUE_CAPACITY,
-    StatedTemplate,
 };
 use crate::links::{
     TrafficCounters, convert_counters, convert_fault, create_link_config, get_packet_class,
 };
 use crate::workload::{LinkFault, Publication};
+use client::{run_task, send_chat_request};
 
 /// Boxes are installed one after another.
 const INSTALLATION_INTERVAL: Duration = Duration::from_millis(250);
@@ -53,8 +54,7 @@ pub struct SimulatedCluster {
     founding_nodes: Vec<usize>,
     /// By join node.
     operators: BTreeMap<usize, Operator>,
-    network: SimNetwork,
-    epoch: Instant,
+    site: Site,
     /// By node index. `None` while a node is stopped or starting.
     nodes: RefCell<Vec<Option<Node>>>,
     /// By node index: the events that were not taken yet.
@@ -71,6 +71,21 @@ impl SimulatedCluster {
         Self::start_without(settings, is_compact, &[], None, None).await
     }
 
+    /// Runs `simulate` in virtual time on a cluster as of `start`. An estate's zones run in
+    /// parallel until the end of the history.
+    pub fn run<T>(
+        settings: &ClusterSettings,
+        is_compact: bool,
+        simulate: impl AsyncFnOnce(&Self) -> Result<T>,
+    ) -> Result<T> {
+        let config = create_link_config(&settings.scenario);
+        Site::run(config, settings.node_port, async |site| {
+            let cluster = Self::on_site(site, settings, is_compact);
+            cluster.form_meshes().await?;
+            simulate(&cluster).await
+        })
+    }
+
     /// Like `start`, but `late_nodes` are only enrolled, and `unconfirmed_node` joins with the open
     /// invitation.
     pub async fn start_without(
@@ -80,48 +95,65 @@ impl SimulatedCluster {
         unconfirmed_node: Option<usize>,
         engine_wrapper: Option<EngineWrapper>,
     ) -> Result<Self> {
-        let directory = std::env::var_os(mesh_cache::DIRECTORY_VARIABLE);
-        let Some(directory) =
-            directory.filter(|_| late_nodes.is_empty() && unconfirmed_node.is_none())
-        else {
-            let mut cluster = Self::new(settings, is_compact);
-            cluster.engine_wrapper = engine_wrapper;
+        let mut cluster = Self::new(settings, is_compact);
+        cluster.engine_wrapper = engine_wrapper;
+        if late_nodes.is_empty() && unconfirmed_node.is_none() {
+            cluster.form_meshes().await?;
+        } else {
             cluster
                 .founding_nodes
                 .retain(|node| !late_nodes.contains(node));
             cluster.enrol_nodes(unconfirmed_node).await?;
             cluster.commission_nodes().await?;
-            return Ok(cluster);
-        };
-        let snapshot = mesh_cache::load_or_create_snapshot(directory.as_ref(), settings)
-            .with_context(|| {
-                format!("{}={}", mesh_cache::DIRECTORY_VARIABLE, directory.display())
-            })?;
-        let mut cluster = Self::new(settings, is_compact);
-        cluster.engine_wrapper = engine_wrapper;
-        for (node, files) in snapshot.into_iter().enumerate() {
-            for (path, content) in files {
-                cluster.network.get_disk(node).set_file(&path, content);
-            }
         }
-        // Started one by one, nodes would keep retrying the neighbors that have yet to start.
-        cluster.start_founding_nodes(Duration::ZERO).await?;
-        tokio::time::sleep(COMMISSIONING_PERIOD).await;
         Ok(cluster)
     }
 
-    fn new(settings: &ClusterSettings, is_compact: bool) -> Self {
-        let node_count = settings.scenario.node_count;
-        let network =
-            SimNetwork::with_port(create_link_config(&settings.scenario), settings.node_port);
-        network.set_classifier(get_packet_class);
-        network.access_model(|model| model.set_mac_config(settings.mac_config));
-        if let Some(config) = settings.routing.get_hwmp_config() {
-            network.enable_path_discovery(config);
+    /// Enrols and commissions all nodes, or starts them on the disks of the mesh cache.
+    async fn form_meshes(&self) -> Result<()> {
+        let Some(directory) = std::env::var_os(mesh_cache::DIRECTORY_VARIABLE) else {
+            self.enrol_nodes(None).await?;
+            return self.commission_nodes().await;
+        };
+        let snapshot = mesh_cache::load_or_create_snapshot(directory.as_ref(), &self.settings)
+            .with_context(|| {
+                format!("{}={}", mesh_cache::DIRECTORY_VARIABLE, directory.display())
+            })?;
+        for (node, files) in snapshot.into_iter().enumerate() {
+            for (path, content) in files {
+                self.site
+                    .get_network(node)
+                    .get_disk(node)
+                    .set_file(&path, content);
+            }
         }
-        tokio::spawn(progress::report_progress(network.clone()));
-        let pool = PartPool::default();
-        (0..node_count).for_each(|node| network.get_disk(node).set_pool(pool.clone()));
+        // Started one by one, nodes would keep retrying the neighbors that have yet to start.
+        self.start_founding_nodes(Duration::ZERO).await?;
+        tokio::time::sleep(COMMISSIONING_PERIOD).await;
+        Ok(())
+    }
+
+    fn new(settings: &ClusterSettings, is_compact: bool) -> Self {
+        let site = Site::new(create_link_config(&settings.scenario), settings.node_port);
+        Self::on_site(site, settings, is_compact)
+    }
+
+    fn on_site(site: Site, settings: &ClusterSettings, is_compact: bool) -> Self {
+        let node_count = settings.scenario.node_count;
+        let mac_config = settings.mac_config;
+        let hwmp_config = settings.routing.get_hwmp_config();
+        for first_node in site.list_first_nodes() {
+            site.call_in_zone(first_node, move |network| {
+                network.set_classifier(get_packet_class);
+                network.access_model(|model| model.set_mac_config(mac_config));
+                if let Some(config) = hwmp_config {
+                    network.enable_path_discovery(config);
+                }
+                let pool = PartPool::default();
+                (0..node_count).for_each(|node| network.get_disk(node).set_pool(pool.clone()));
+            });
+        }
+        tokio::spawn(progress::report_progress(site.clone()));
         Self {
             settings: settings.clone(),
             is_compact,
@@ -131,8 +163,7 @@ impl SimulatedCluster {
                 .list_join_nodes()
                 .map(|node| (node, settings.create_mesh_operator(node)))
                 .collect(),
-            network,
-            epoch: Instant::now(),
+            site,
             nodes: RefCell::new(vec![None; node_count]),
             traces: RefCell::new(vec![Vec::new(); node_count]),
             waiting_baselines: RefCell::new(Some(Vec::new())),
@@ -148,7 +179,9 @@ impl SimulatedCluster {
             } else {
                 settings.create_credentials(node, label)
             };
-            credentials.save(&self.network.get_disk(node)).await?;
+            credentials
+                .save(&self.site.get_network(node).get_disk(node))
+                .await?;
         }
         Ok(())
     }
@@ -170,8 +203,9 @@ impl SimulatedCluster {
     async fn start_founding_nodes(&self, start_interval: Duration) -> Result<()> {
         let start_mesh = async |nodes: &[usize]| {
             for &node in nodes {
+                let next_start = tokio::time::sleep(start_interval);
                 self.start_node(node, ModelVariant::default()).await?;
-                tokio::time::sleep(start_interval).await;
+                next_start.await;
             }
             self.wait_until_joined(nodes).await
         };
@@ -192,8 +226,9 @@ impl SimulatedCluster {
         Ok(())
     }
 
+    /// Has all nodes, unless the cluster is from `run`.
     pub fn network(&self) -> &SimNetwork {
-        &self.network
+        self.site.get_network(0)
     }
 
     pub fn operator(&self) -> &Operator {
@@ -221,8 +256,14 @@ impl SimulatedCluster {
 
     /// Makes every running node write the state that it otherwise saves lazily.
     pub async fn flush_nodes(&self) {
-        let nodes: Vec<Node> = self.nodes.borrow().iter().flatten().cloned().collect();
-        futures::future::join_all(nodes.iter().map(Node::flush)).await;
+        let flushes = (0..self.count_nodes()).filter_map(|index| {
+            let node = self.get_node(index).ok()?;
+            Some(
+                self.site
+                    .run_in_zone(index, |_| async move { node.flush().await }),
+            )
+        });
+        futures::future::join_all(flushes).await;
     }
 
     async fn wait_until_joined(&self, nodes: &[usize]) -> Result<()> {
@@ -249,53 +290,15 @@ impl SimulatedCluster {
         node: usize,
         future: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        let result = self.network.run_on_node(node, future).await;
-        result.with_context(|| format!("node {node} stopped or panicked"))?
+        let run = move |network| run_task(network, node, future);
+        self.site.run_in_zone(node, run).await
     }
 }
 
 #[async_trait(?Send)]
 impl Cluster for SimulatedCluster {
     async fn send_prompt(&self, node: usize, request: &ChatRequest) -> Result<Answer> {
-        let running_node = self.get_node(node)?;
-        let model_name = request.template_name.clone();
-        let request = CompletionRequest {
-            prompt: request.to_prompt(),
-            shared_prefix_bytes: request.shared_prefix_bytes,
-            cache_salt: None,
-            sampling: Sampling::default(),
-            max_tokens: Some(request.max_tokens),
-            is_streamed: true,
-        };
-        let submit = async move {
-            Ok(running_node
-                .submit_to_model(model_name.as_deref(), request)
-                .await?)
-        };
-        let (model, mut completion) = self.run_on_node(node, submit).await?;
-        let (mut text, mut first_token_time, mut sources) =
-            (Vec::new(), None, TokenSources::default());
-        loop {
-            match completion.next_event().await {
-                Some(CompletionEvent::Prefilled(prefilled)) => sources = prefilled,
-                Some(CompletionEvent::Token(token)) => {
-                    first_token_time.get_or_insert_with(Instant::now);
-                    text.extend_from_slice(&token);
-                }
-                Some(CompletionEvent::ControlToken(_)) => {}
-                Some(CompletionEvent::Finished(_)) => break,
-                Some(CompletionEvent::Failed(error)) => return Err(error.into()),
-                None => bail!("node {node} ended the completion without a result"),
-            }
-        }
-        Ok(Answer {
-            text: String::from_utf8(text)?,
-            first_token_time: first_token_time.context("the answer has no tokens")?,
-            sources,
-            template: StatedTemplate {
-                template_version: model.template_version,
-            },
-        })
+        send_chat_request(&self.site, node, self.get_node(node)?, request).await
     }
 
     async fn publish_template(&self, publication: &Publication) -> Result<()> {
@@ -309,31 +312,26 @@ impl Cluster for SimulatedCluster {
     }
 
     async fn stop_node(&self, node: usize, is_power_off: bool) -> Result<()> {
-        if is_power_off {
-            self.network.power_off_node(node);
-        } else {
-            self.network.kill_node(node);
-        }
-        self.nodes.borrow_mut()[node] = None;
+        let stopped_node = self.nodes.borrow_mut()[node].take();
+        let stop = move |network: SimNetwork| async move {
+            if is_power_off {
+                network.power_off_node(node);
+            } else {
+                network.kill_node(node);
+            }
+            drop(stopped_node);
+        };
+        self.site.run_in_zone(node, stop).await;
         Ok(())
     }
 
     async fn start_node(&self, node: usize, variant: ModelVariant) -> Result<()> {
-        let mut platform = self.network.start_node(node);
         let profile = self.settings.engine_profile.unwrap_or_default();
         let mut model = stand_in::load_model(StandInConfig {
             is_compact: self.is_compact,
             ..variant.to_stand_in_config().with_profile(profile)
         });
-        if let Some(bytes_per_s) = profile.flash_read_bytes_per_s {
-            let padding_bytes_per_token = model.info.padding_bytes_per_token;
-            platform.throttle_reads(bytes_per_s, move |path| {
-                let block_file = path.rsplit('/').next().and_then(FileName::parse);
-                block_file.map_or(0, |file| {
-                    file.id.token_range().len() * padding_bytes_per_token
-                })
-            });
-        }
+        let padding_bytes_per_token = model.info.padding_bytes_per_token;
         if let Some(wrap_engine) = &self.engine_wrapper {
             model.engine = wrap_engine(node, model.engine);
         }
@@ -357,7 +355,7 @@ impl Cluster for SimulatedCluster {
             Some(baselines) => baselines.push(baseline.clone()),
             None => baseline.end_history(),
         }
-        let start = async move {
+        let start = |platform: Platform| async move {
             let credentials = Credentials::load(&*platform.disk)
                 .await?
                 .context("the disk has no credentials")?;
@@ -372,8 +370,21 @@ impl Cluster for SimulatedCluster {
             baseline.start(&running_node, &platform);
             Ok(running_node)
         };
+        let start_process = move |network: SimNetwork| {
+            let mut platform = network.start_node(node);
+            if let Some(bytes_per_s) = profile.flash_read_bytes_per_s {
+                platform.throttle_reads(bytes_per_s, move |path| {
+                    let block_file = path.rsplit('/').next().and_then(FileName::parse);
+                    block_file.map_or(0, |file| {
+                        file.id.token_range().len() * padding_bytes_per_token
+                    })
+                });
+            }
+            run_task(network, node, start(platform))
+        };
         let running_node = self
-            .run_on_node(node, start)
+            .site
+            .run_in_zone(node, start_process)
             .await
             .with_context(|| format!("cannot start node {node}"))?;
         self.nodes.borrow_mut()[node] = Some(running_node);
@@ -381,39 +392,46 @@ impl Cluster for SimulatedCluster {
     }
 
     fn set_paused(&self, node: usize, is_paused: bool) -> Result<()> {
-        if is_paused {
-            self.network.pause_node(node);
-        } else {
-            self.network.resume_node(node);
-        }
+        self.site.call_in_zone(node, move |network| {
+            if is_paused {
+                network.pause_node(node);
+            } else {
+                network.resume_node(node);
+            }
+        });
         Ok(())
     }
 
     fn apply_link_fault(&self, fault: LinkFault, nodes: &[usize]) {
-        self.network.apply_fault(&convert_fault(fault, nodes));
+        for first_node in self.site.list_first_nodes() {
+            let fault = convert_fault(fault, nodes);
+            self.site
+                .call_in_zone(first_node, move |network| network.apply_fault(&fault));
+        }
     }
 
     fn get_disk(&self, node: usize) -> Arc<dyn Disk> {
-        Arc::new(ExternalDisk(self.network.get_disk(node)))
+        Arc::new(ExternalDisk(self.site.get_network(node).get_disk(node)))
     }
 
     fn get_traffic(&self) -> TrafficCounters {
-        convert_counters(&self.network.get_counters())
+        convert_counters(&self.site.get_counters())
     }
 
     fn take_trace_events(&self, node: usize) -> Result<Vec<(Instant, Event)>> {
         ensure!(
-            !self.network.has_panicked(node),
+            !self.site.get_network(node).has_panicked(node),
             "a task of node {node} panicked"
         );
         let mut traces = self.traces.borrow_mut();
-        for traced in self.network.take_events() {
-            traces[traced.node].push((self.epoch + traced.time, traced.event));
+        for traced in self.site.take_events() {
+            traces[traced.node].push((self.site.epoch() + traced.time, traced.event));
         }
         Ok(std::mem::take(&mut traces[node]))
     }
 
     fn end_history(&self) {
+        self.site.use_exact_cables();
         let baselines = self.waiting_baselines.take();
         baselines.iter().flatten().for_each(Baseline::end_history);
     }

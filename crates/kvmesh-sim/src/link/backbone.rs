@@ -1,12 +1,15 @@
 //! The cables from the gateways of an estate to its router. They lose frames only to a full queue.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rand::SeedableRng;
 
 use super::{LinkModel, Packet, QUEUE_CAPACITY_FRAMES};
 
 /// 100 Mbps.
 const NS_PER_BYTE: u64 = 80;
-const LATENCY_NS: u64 = 2_000_000;
+pub(crate) const CABLE_LATENCY: Duration = Duration::from_millis(2);
 
 /// One direction of the cable of a gateway.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -15,8 +18,17 @@ pub(super) enum Cable {
     FromRouter(usize),
 }
 
+/// A packet on its way from `gateway` to the router.
+pub(crate) struct CablePacket {
+    pub arrival_time: Duration,
+    gateway: usize,
+    pub packet: Packet,
+}
+
 #[derive(Default)]
 pub(super) struct Backbone {
+    /// Set if other models simulate the other zones.
+    exported_packets: Option<Vec<CablePacket>>,
     /// When each queued frame will have been sent, in order.
     departure_times_ns: BTreeMap<Cable, VecDeque<u64>>,
     /// By the time at which the packet reaches the end of the cable.
@@ -30,6 +42,35 @@ impl Backbone {
 }
 
 impl LinkModel {
+    /// From now on, packets that leave the zone go to [`Self::take_cable_packets`].
+    pub(crate) fn restrict_to_zone(&mut self, zone_index: usize) {
+        self.backbone.exported_packets = Some(Vec::new());
+        // The zones must not draw the same losses.
+        (0..zone_index).for_each(|_| self.rng = self.rng.fork());
+    }
+
+    pub(crate) fn take_cable_packets(&mut self) -> Vec<CablePacket> {
+        self.backbone
+            .exported_packets
+            .as_mut()
+            .map(std::mem::take)
+            .unwrap_or_default()
+    }
+
+    /// `sent.arrival_time` must not have passed.
+    pub(crate) fn import_cable_packet(&mut self, sent: CablePacket) {
+        let key = (
+            sent.arrival_time.as_nanos() as u64,
+            Cable::ToRouter(sent.gateway),
+        );
+        assert!(
+            key.0 >= self.now_ns,
+            "arrival_time {:?} has passed",
+            sent.arrival_time
+        );
+        self.backbone.arrivals.insert(key, sent.packet);
+    }
+
     pub(super) fn send_on_cable(&mut self, cable: Cable, packet: Packet) {
         let queue = self.backbone.departure_times_ns.entry(cable).or_default();
         while queue
@@ -43,9 +84,15 @@ impl LinkModel {
         let start_ns = queue.back().copied().unwrap_or(self.now_ns);
         let departure_ns = start_ns + packet.count_frame_bytes() as u64 * NS_PER_BYTE;
         queue.push_back(departure_ns);
-        self.backbone
-            .arrivals
-            .insert((departure_ns + LATENCY_NS, cable), packet);
+        let arrival_ns = departure_ns + CABLE_LATENCY.as_nanos() as u64;
+        match (cable, &mut self.backbone.exported_packets) {
+            (Cable::ToRouter(gateway), Some(exported)) => exported.push(CablePacket {
+                arrival_time: Duration::from_nanos(arrival_ns),
+                gateway,
+                packet,
+            }),
+            _ => drop(self.backbone.arrivals.insert((arrival_ns, cable), packet)),
+        }
     }
 
     /// Passes on the packet whose arrival time has come.

@@ -1,5 +1,7 @@
 //! Traffic statistics of the link model.
 
+use std::iter::zip;
+use std::ops::AddAssign;
 use std::time::Duration;
 
 /// The caller assigns each packet a class below this number.
@@ -20,6 +22,13 @@ pub struct LabelCounters {
 pub struct Volume {
     pub packets: u64,
     pub bytes: u64,
+}
+
+impl AddAssign for Volume {
+    fn add_assign(&mut self, other: Self) {
+        self.packets += other.packets;
+        self.bytes += other.bytes;
+    }
 }
 
 impl Volume {
@@ -71,6 +80,50 @@ impl Counters {
             labels: vec![Default::default(); usize::from(NO_LABEL) + 1],
             ..Self::default()
         }
+    }
+
+    /// Adds the counts of a model of another zone.
+    pub(crate) fn add_counters(&mut self, other: &Self) {
+        let Self {
+            span: _,
+            sent,
+            nodes,
+            labels,
+            airtime,
+            path_floods,
+            path_airtime,
+            frames,
+            lost_frames,
+            corrupted_frames,
+            tail_drops,
+            unreachable_packets,
+            oversized_packets,
+            broadcast_packets,
+            unknown_destination_packets,
+        } = other;
+        for class in 0..CLASS_COUNT {
+            self.sent[class] += sent[class];
+            self.airtime[class] += airtime[class];
+            for (total, added) in zip(&mut self.nodes, nodes) {
+                total.sent[class] += added.sent[class];
+                total.received[class] += added.received[class];
+                total.airtime_around[class] += added.airtime_around[class];
+            }
+            for (total, added) in zip(&mut self.labels, labels) {
+                total[class].packets += added[class].packets;
+                total[class].airtime += added[class].airtime;
+            }
+        }
+        self.path_airtime += *path_airtime;
+        self.path_floods += path_floods;
+        self.frames += frames;
+        self.lost_frames += lost_frames;
+        self.corrupted_frames += corrupted_frames;
+        self.tail_drops += tail_drops;
+        self.unreachable_packets += unreachable_packets;
+        self.oversized_packets += oversized_packets;
+        self.broadcast_packets += broadcast_packets;
+        self.unknown_destination_packets += unknown_destination_packets;
     }
 
     /// The packets of all classes.

@@ -21,6 +21,7 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 
+pub(crate) use backbone::{CABLE_LATENCY, CablePacket};
 pub use counters::{CLASS_COUNT, Counters, LabelCounters, NO_LABEL, NodeCounters, Volume};
 pub use hwmp::HwmpConfig;
 pub use mac::MacConfig;
