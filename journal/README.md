@@ -88,6 +88,7 @@ Each file records one design decision: the problem, every option with its number
 - [Request semantics](request-semantics.md)
 - [The HTTP layer and the building view](http-and-dashboard.md)
 - [Home Assistant and Open WebUI themselves](real-applications.md)
+- [Paths, labels, hosts and addresses as users type them](typed-input.md)
 - [Packages, and how they are tested](packaging.md)
 - [Exit status 0 after a signal](signal-exit.md)
 

@@ -6,11 +6,13 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::bail;
-use clap::{Args, Parser, Subcommand};
+use clap::builder::{PathBufValueParser, TypedValueParser, ValueParser};
+use clap::{Args, CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use crate::client::ClientOptions;
 use crate::commands::{ask, config, dashboard, doctor, reset, status};
 use crate::config::{Config, DEFAULT_CONFIG_PATH};
+use crate::home_directory::expand_home_directory;
 use crate::operator;
 use crate::serve::{Customization, ServeOptions, run_server};
 use crate::terminal::Output;
@@ -118,7 +120,9 @@ pub fn run_main_from(
 
 /// Exits after `--help`, `--version` or an error.
 fn parse_command_line(arguments: Vec<OsString>) -> CommandLine {
-    CommandLine::try_parse_from(&arguments).unwrap_or_else(|error| {
+    let matches = expand_path_arguments(CommandLine::command()).try_get_matches_from(&arguments);
+    let result = matches.and_then(|matches| CommandLine::from_arg_matches(&matches));
+    result.unwrap_or_else(|error| {
         let mut options = arguments.iter().take_while(|argument| *argument != "--");
         if error.use_stderr() && options.any(|option| option == "--json") {
             // Later paragraphs have the usage.
@@ -129,6 +133,19 @@ fn parse_command_line(arguments: Vec<OsString>) -> CommandLine {
         }
         error.exit()
     })
+}
+
+/// Makes every path argument of `command` and of its subcommands expand a leading `~`.
+fn expand_path_arguments(command: clap::Command) -> clap::Command {
+    let path_type = ValueParser::path_buf().type_id();
+    command
+        .mut_subcommands(expand_path_arguments)
+        .mut_args(|argument| {
+            if argument.get_value_parser().type_id() != path_type {
+                return argument;
+            }
+            argument.value_parser(PathBufValueParser::new().try_map(expand_home_directory))
+        })
 }
 
 async fn run_command(
@@ -151,8 +168,6 @@ async fn run_command(
 
 #[cfg(test)]
 mod tests {
-    use clap::CommandFactory;
-
     use super::*;
 
     #[test]

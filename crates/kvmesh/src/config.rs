@@ -1,6 +1,6 @@
 //! The configuration file. Every key is optional, and an unknown key is an error.
 
-use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
@@ -9,7 +9,9 @@ pub use kvmesh_llama::{MIN_DEFAULT_CONTEXT_TOKENS, StateFormat};
 use kvmesh_node::Policy;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::home_directory::{expand_home_directory, is_home_relative};
 use crate::text_file::read_text_file;
+use crate::web_names::{parse_host, parse_origin};
 
 /// Read if it exists and no other file is named.
 pub const DEFAULT_CONFIG_PATH: &str = "/etc/kvmesh/kvmesh.toml";
@@ -170,10 +172,67 @@ impl Default for MeshSettings {
     }
 }
 
+impl MeshSettings {
+    /// Turns `0.0.0.0` into `[::]`, which has both families, if all join addresses are IPv6. With
+    /// any IPv4 join address, other boxes may be unable to reach an IPv6 address of this one.
+    pub fn select_listen_address(&self) -> SocketAddr {
+        let is_ipv6 = |address: &SocketAddr| address.ip().to_canonical().is_ipv6();
+        let needs_ipv6 = !self.join_addresses.is_empty() && self.join_addresses.iter().all(is_ipv6);
+        // Without IPv6 in the kernel, the box must still start and answer its household.
+        let has_ipv6 = || UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok();
+        match self.listen_address {
+            address if needs_ipv6 && address.ip() == Ipv4Addr::UNSPECIFIED && has_ipv6() => {
+                (Ipv6Addr::UNSPECIFIED, address.port()).into()
+            }
+            address => address,
+        }
+    }
+
+    /// Describes why the socket cannot send to any join address, if its address family is the cause.
+    pub fn describe_family_mismatch(&self) -> Option<String> {
+        let listen_address = self.select_listen_address();
+        let get_family = |address: &SocketAddr| match address.ip().to_canonical() {
+            IpAddr::V4(_) => "IPv4",
+            IpAddr::V6(_) => "IPv6",
+        };
+        let (family, join_address) = (get_family(&listen_address), self.join_addresses.first()?);
+        let is_reachable = listen_address.ip() == Ipv6Addr::UNSPECIFIED
+            || self
+                .join_addresses
+                .iter()
+                .any(|address| get_family(address) == family);
+        (!is_reachable).then(|| {
+            format!(
+                "mesh.listen_address {listen_address} is an {family} address, so this box cannot send to the {} join address {join_address}",
+                get_family(join_address)
+            )
+        })
+    }
+}
+
 impl Config {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
         let text = read_text_file(path, MAX_CONFIG_BYTES)?;
-        Self::parse(&text).with_context(|| format!("invalid configuration file {}", path.display()))
+        Self::parse(&text)
+            .and_then(|config| config.expand_paths(path == Path::new(DEFAULT_CONFIG_PATH)))
+            .with_context(|| format!("invalid configuration file {}", path.display()))
+    }
+
+    /// Expands a leading `~`. The service and `sudo` would disagree on it if `is_system_file`.
+    fn expand_paths(mut self, is_system_file: bool) -> anyhow::Result<Self> {
+        for (key, path) in [
+            ("data_directory", Some(&mut self.data_directory)),
+            ("model.path", self.model.path.as_mut()),
+            ("lab.trace_file", self.lab.trace_file.as_mut()),
+        ] {
+            let Some(path) = path else { continue };
+            ensure!(
+                !(is_system_file && is_home_relative(path)),
+                "{key} starts with ~, but the service and sudo have different home directories; write the full path"
+            );
+            *path = expand_home_directory(std::mem::take(path)).context(key)?;
+        }
+        Ok(self)
     }
 
     /// The error quotes no value and no line, because any of them could be a misplaced API key.
@@ -214,6 +273,17 @@ impl Config {
                 listen_address.ip().is_loopback(),
                 "http.listen_address {listen_address} is not a loopback address, so http.api_key must be set"
             ),
+        }
+        ensure!(
+            self.model.name.as_deref() != Some(""),
+            "model.name must not be empty"
+        );
+        for (index, host) in self.http.allowed_hosts.iter().enumerate() {
+            parse_host(host).map_err(|error| anyhow!("http.allowed_hosts[{index}]: {error}"))?;
+        }
+        for (index, origin) in self.http.allowed_origins.iter().enumerate() {
+            parse_origin(origin)
+                .map_err(|error| anyhow!("http.allowed_origins[{index}]: {error}"))?;
         }
         if let Some(profile) = &self.lab.engine_profile {
             profile.validate().context("invalid lab.engine_profile")?;
@@ -357,6 +427,36 @@ mod tests {
             "[192.0.2.1:11436, 192.0.2.2:7]"
         );
         assert!(parse_join_address("192.0.2").is_err());
+    }
+
+    #[test]
+    fn wildcard_listener_has_the_family_of_the_join_addresses() {
+        for (listen_ip, join_addresses, expected_ip, has_mismatch) in [
+            ("0.0.0.0", "", "0.0.0.0", false),
+            ("0.0.0.0", "'::1'", "::", false),
+            ("0.0.0.0", "'::1', '127.0.0.1'", "0.0.0.0", false),
+            ("[::]", "'127.0.0.1'", "::", false),
+            ("127.0.0.1", "'::1'", "127.0.0.1", true),
+            ("[::1]", "'127.0.0.1'", "::1", true),
+        ] {
+            let text = format!(
+                "[mesh]\nlisten_address = '{listen_ip}:7'\njoin_addresses = [{join_addresses}]"
+            );
+            let mesh = Config::parse(&text).unwrap().mesh;
+            assert_eq!(mesh.select_listen_address().ip().to_string(), expected_ip);
+            assert_eq!(
+                mesh.describe_family_mismatch().is_some(),
+                has_mismatch,
+                "{text}"
+            );
+        }
+    }
+
+    #[test]
+    fn home_directory_is_refused_in_the_system_file() {
+        let config = Config::parse("model.path = '~/model.gguf'").unwrap();
+        let error = config.expand_paths(true).unwrap_err().to_string();
+        assert!(error.starts_with("model.path starts with ~"), "{error}");
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod client;
 mod commands;
 pub mod config;
 pub mod data_directory;
+mod home_directory;
 mod http_server;
 mod http_socket;
 mod label;
@@ -21,6 +22,7 @@ pub mod template_file;
 mod terminal;
 mod text_file;
 mod viewer;
+mod web_names;
 mod wifi;
 
 pub use api::{Shutdown, create_router};

@@ -284,7 +284,7 @@ async fn start_node(
     customization: Customization,
 ) -> anyhow::Result<(Node, Platform)> {
     let listen_address = match credentials {
-        Some(_) => config.mesh.listen_address,
+        Some(_) => config.mesh.select_listen_address(),
         None => (Ipv4Addr::LOCALHOST, 0).into(),
     };
     let max_state_bytes = (BLOCK_TOKENS * model.info.uncoded_state_bytes_per_token) as u64;

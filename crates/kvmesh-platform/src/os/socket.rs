@@ -6,7 +6,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use socket2::SockRef;
+use socket2::{Domain, SockRef, Type};
 use tokio::io::ReadBuf;
 use tokio::net::UdpSocket;
 
@@ -25,7 +25,13 @@ pub(super) struct OsSocket {
 
 impl OsSocket {
     pub(super) fn bind(address: SocketAddr, relay_port: Option<u16>) -> io::Result<Self> {
-        let socket = std::net::UdpSocket::bind(address)?;
+        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        if address.is_ipv6() {
+            // The default depends on the system's `net.ipv6.bindv6only`.
+            socket.set_only_v6(false)?;
+        }
+        socket.bind(&address.into())?;
+        let socket = std::net::UdpSocket::from(socket);
         socket.set_nonblocking(true)?;
         SockRef::from(&socket).set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
         Ok(Self {

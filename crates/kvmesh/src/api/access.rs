@@ -16,6 +16,7 @@ use super::{ApiError, dashboard};
 use crate::commands::dashboard::derive_link_token;
 use crate::config::HttpConfig;
 use crate::status::grant::Grant;
+use crate::web_names::{parse_host, parse_origin};
 
 /// What a request's bearer token proves.
 pub enum Caller {
@@ -37,8 +38,20 @@ pub struct AccessPolicy {
 
 impl AccessPolicy {
     pub fn new(config: &HttpConfig, owner_token: String, mesh: Option<&Mesh>) -> Self {
+        // `Config::validate` refuses the entries that do not parse.
+        let parse_entries =
+            |entries: &[String], parse_entry: fn(&str) -> anyhow::Result<String>| {
+                entries
+                    .iter()
+                    .flat_map(|entry| parse_entry(entry))
+                    .collect()
+            };
         Self {
-            config: config.clone(),
+            config: HttpConfig {
+                allowed_hosts: parse_entries(&config.allowed_hosts, parse_host),
+                allowed_origins: parse_entries(&config.allowed_origins, parse_origin),
+                ..config.clone()
+            },
             owner_token,
             mesh: mesh.cloned(),
         }
@@ -110,7 +123,7 @@ impl AccessPolicy {
             .config
             .allowed_origins
             .iter()
-            .any(|allowed| origin == allowed.trim_end_matches('/'))
+            .any(|allowed| origin.as_bytes().eq_ignore_ascii_case(allowed.as_bytes()))
         {
             Ok(Some(origin.clone()))
         } else {

@@ -52,9 +52,14 @@ async fn get_local_status(
     query: Result<Query<StatusQuery>, QueryRejection>,
 ) -> Result<Json<LocalStatus>, ApiError> {
     let probe = match parse_query(query)?.probe {
-        true => {
-            Some(ProbeResult::measure(&server.node, &*server.disk, &server.join_addresses).await)
-        }
+        true => Some(
+            ProbeResult::measure(
+                &server.node,
+                &*server.disk,
+                &server.mesh_settings.join_addresses,
+            )
+            .await,
+        ),
         false => None,
     };
     let texts = server.shared_texts.get_loaded_texts();
@@ -70,7 +75,7 @@ async fn get_local_status(
         &server.reporter,
         texts.unwrap_or_default().into_keys().collect(),
         marked_texts,
-        &server.join_addresses,
+        &server.mesh_settings,
         probe,
     );
     status.session_id = Some(server.access_policy.derive_session_id());

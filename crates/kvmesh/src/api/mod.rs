@@ -27,7 +27,6 @@ mod tool_results;
 mod tools;
 mod unsupported;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::http::{Method, StatusCode, Uri};
@@ -38,7 +37,7 @@ use kvmesh_platform::{Disk, Platform};
 use kvmesh_schema::ProcessQueue;
 use serde_json::json;
 
-use crate::config::Config;
+use crate::config::{Config, MeshSettings};
 use crate::shared_texts::SharedTexts;
 use crate::status::grant::GrantLedger;
 use crate::status::{Poller, Reporter, answer_status_requests};
@@ -59,7 +58,7 @@ struct Server {
     /// `None` on a box that is not enrolled.
     poller: Option<Poller>,
     shared_texts: SharedTexts,
-    join_addresses: Vec<SocketAddr>,
+    mesh_settings: MeshSettings,
     default_temperature: f32,
     model_size_bytes: u64,
     /// Reported as the creation time of every model.
@@ -95,7 +94,7 @@ pub async fn create_router(
         grant_ledger,
         poller: node.mesh().cloned().map(Poller::new),
         shared_texts: SharedTexts::load(node.clone(), platform.disk).await,
-        join_addresses: config.mesh.join_addresses.clone(),
+        mesh_settings: config.mesh.clone(),
         node: node.clone(),
         default_temperature: config.model.default_temperature,
         model_size_bytes: config

@@ -4,13 +4,14 @@ use std::fs::File;
 use std::io::IsTerminal;
 use std::path::Path;
 
-use anyhow::{Context, anyhow, bail, ensure};
+use anyhow::{Context, anyhow, bail};
 use clap::Subcommand;
 use serde_json::json;
 use toml_edit::{DocumentMut, Item, Value};
 
 use crate::cli::ConfigOptions;
 use crate::config::{Config, DEFAULT_CONFIG_PATH, MAX_CONFIG_BYTES};
+use crate::home_directory::expand_home_directory;
 use crate::service_access::check_model_access;
 use crate::terminal::Output;
 use crate::text_file::{read_text_file, replace_text_file};
@@ -118,6 +119,7 @@ pub fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<S
         let mut value = typed_value.unwrap_or_else(|| value.into());
         // The service has another working directory.
         if let ("model.path" | "data_directory", Some(path)) = (key, value.as_str()) {
+            let path = expand_home_directory(path.into()).with_context(|| key.to_owned())?;
             let path =
                 std::path::absolute(path).with_context(|| format!("{key} must be a path"))?;
             value = path.display().to_string().into();
@@ -160,18 +162,6 @@ fn check_change(change: &Config) -> anyhow::Result<()> {
             "model.path {} is not a file; copy the model there first",
             path.display()
         );
-    }
-    ensure!(
-        change.model.name.as_deref() != Some(""),
-        "model.name must not be empty"
-    );
-    if let Some(origin) =
-        (change.http.allowed_origins.iter()).find(|origin| !origin.contains("://"))
-    {
-        bail!("http.allowed_origins: {origin:?} has no scheme, as in \"https://{origin}\"");
-    }
-    if let Some(host) = (change.http.allowed_hosts.iter()).find(|host| host.contains([':', '/'])) {
-        bail!("http.allowed_hosts: {host:?} must be a name without a scheme or a port");
     }
     Ok(())
 }

@@ -171,13 +171,12 @@ pub fn check_image_files(data_directory: &Path) -> anyhow::Result<()> {
 
 fn read_label_file(path: &Path) -> anyhow::Result<String> {
     let text = read_text_file(path, MAX_LABEL_FILE_BYTES)?;
-    let label = parse_label(&text).with_context(|| {
+    parse_label(&text).with_context(|| {
         format!(
             "{} must have one line with the flat's label",
             path.display()
         )
-    })?;
-    Ok(label.to_owned())
+    })
 }
 
 async fn enrol_box(
@@ -188,7 +187,7 @@ async fn enrol_box(
     let key_pair = KeyPair::from_seed(rand::random());
     let label = label.unwrap_or_else(|| format!("box-{:?}", key_pair.public_key()));
     let label = parse_label(&label)?;
-    let credentials = Credentials::enrol(&file.invitation, key_pair, label);
+    let credentials = Credentials::enrol(&file.invitation, key_pair, &label);
     let (disk, operator) = (&open_disk(data_directory), file.invitation.operator());
     // Records also show an earlier enrolment if the identity is lost.
     if data_directory.join(IDENTITY_DIRECTORY).try_exists()?

@@ -13,7 +13,7 @@ use super::invitation::{count_boxes, record_invitations};
 use super::journal::warn_if_unsaved;
 use super::requests::fetch_view;
 use super::session::{ChangeOptions, OperatorSession, record_members};
-use crate::label::{create_sort_key, find_duplicates};
+use crate::label::{create_sort_key, find_duplicates, normalize_label};
 use crate::terminal::{Output, format_table};
 use crate::viewer::ViewerOptions;
 
@@ -90,14 +90,17 @@ pub fn list_members(options: &ViewerOptions, output: Output) -> anyhow::Result<(
 /// Returns the one member whose label is `target`, or whose ID starts with it.
 pub fn find_member(view: &MeshView, target: &str) -> anyhow::Result<Arc<Member>> {
     let members = view.get_members();
+    let target = &normalize_label(target);
     let matches: Vec<_> = (members.iter())
-        .filter(|member| member.label == target || matches_id_prefix(&member.id, target))
+        .filter(|member| {
+            normalize_label(&member.label) == *target || matches_id_prefix(&member.id, target)
+        })
         .collect();
     match matches[..] {
         [member] => Ok(member.clone()),
         [] => match members
             .iter()
-            .find(|member| member.label.to_lowercase() == target.to_lowercase())
+            .find(|member| normalize_label(&member.label).to_lowercase() == target.to_lowercase())
         {
             Some(member) => bail!(
                 "no box has the label or ID {target:?}; did you mean {:?}?",
@@ -142,10 +145,11 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
         "a box cannot spread its own revocation; pass the --url of another box"
     );
     let label = member.as_ref().map(|member| &member.label);
-    let other_boxes = match label == Some(target) {
-        true => check_label(&session, target, id)?,
-        false => BTreeMap::new(),
-    };
+    let other_boxes =
+        match label.is_some_and(|label| normalize_label(label) == normalize_label(target)) {
+            true => check_label(&session, target, id)?,
+            false => BTreeMap::new(),
+        };
     let mut description = label.map_or(format!("the box {id:?}"), |label| {
         format!("the box {id:?} of {label:?}")
     });

@@ -56,7 +56,7 @@ pub async fn relabel_box(options: RelabelOptions, output: Output) -> anyhow::Res
         reason = "only orders relabelings on an old disk"
     )]
     let unix_time_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-    (credentials.relabel_box(&disk, &view, &invitation, label, unix_time_s)).await?;
+    (credentials.relabel_box(&disk, &view, &invitation, &label, unix_time_s)).await?;
     output.print_result(
         json!({"id": id, "label": label}),
         &format!("Relabeled the box {id:?} from {old_label:?} to {label:?}. The others learn it when it starts."),

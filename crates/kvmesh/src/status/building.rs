@@ -17,7 +17,7 @@ use super::problems::{MeshSummary, find_problems};
 use super::report::BoxReport;
 use super::waits::{WaitReport, WaitSummary, describe_cause};
 use super::{Poller, Problem, ProblemKind, Reporter};
-use crate::label::{create_sort_key, find_duplicates};
+use crate::label::{create_sort_key, find_duplicates, normalize_label};
 
 const MAX_GROUP_LABEL_COUNT: usize = 12;
 const SLOWEST_BOX_COUNT: usize = 10;
@@ -272,8 +272,11 @@ impl BuildingStatus {
 impl BoxFilter {
     fn matches_box(&self, status: &BoxStatus) -> bool {
         let matches_flat = |text: &String| {
-            let text = text.trim().to_lowercase();
-            status.label.to_lowercase().contains(&text) || format!("{:?}", status.id) == text
+            let text = normalize_label(text).to_lowercase();
+            normalize_label(&status.label)
+                .to_lowercase()
+                .contains(&text)
+                || format!("{:?}", status.id) == text
         };
         let release = status.report.as_ref().map(describe_release);
         self.flat.as_ref().is_none_or(matches_flat)
@@ -334,7 +337,10 @@ fn describe_boxes(
             problems.push(Problem::new(ProblemKind::WrongState, summary));
             evidence.truncate(MAX_EVIDENCE_COUNT);
         }
-        if duplicate_labels.binary_search(&&*member.label).is_ok() {
+        if duplicate_labels
+            .binary_search(&normalize_label(&member.label))
+            .is_ok()
+        {
             let summary = format!(
                 "Another box has the same label; this one's ID is {:?}",
                 member.id

@@ -1,6 +1,5 @@
 //! This box in detail, for its resident.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use kvmesh_core::digest::Digest;
@@ -16,6 +15,7 @@ use super::problems::{MeshSummary, find_problems};
 use super::report::BoxReport;
 use super::waits::WaitSummary;
 use super::{Problem, ProblemKind, Reporter, count_reachable, list_neighbors};
+use crate::config::MeshSettings;
 
 pub const STATUS_PATH: &str = "/status";
 
@@ -72,7 +72,7 @@ impl LocalStatus {
         reporter: &Reporter,
         shared_texts: Vec<String>,
         mut marked_texts: Vec<Arc<str>>,
-        join_addresses: &[SocketAddr],
+        mesh_settings: &MeshSettings,
         probe: Option<ProbeResult>,
     ) -> Self {
         let node = &reporter.node;
@@ -105,7 +105,7 @@ impl LocalStatus {
         let is_refused = outcome == Some(ProbeOutcome::Refused);
         problems.extend(find_membership_problem(
             node.mesh(),
-            join_addresses,
+            mesh_settings,
             is_refused,
         ));
         if let Some(label) = node.mesh().and_then(Mesh::get_overridden_label) {
@@ -177,9 +177,10 @@ impl LocalStatus {
 /// `is_refused` tells that other boxes are running, and that none accepts this one.
 fn find_membership_problem(
     mesh: Option<&Mesh>,
-    join_addresses: &[SocketAddr],
+    mesh_settings: &MeshSettings,
     is_refused: bool,
 ) -> Option<Problem> {
+    let join_addresses = &mesh_settings.join_addresses;
     let expects_peers = !join_addresses.is_empty();
     let Some(mesh) = mesh else {
         let summary = "This box has a join address but is not enrolled";
@@ -203,6 +204,9 @@ fn find_membership_problem(
             "The box at the join address {address} is in another mesh, which does not admit this box, so its templates \
              may be outdated. Its invitation {invitation:?} was closed there, or their operator is not {operator:?}"
         ),
+        Some(_) if is_alone && let Some(summary) = mesh_settings.describe_family_mismatch() => {
+            return Some(Problem::new(ProblemKind::AddressFamilyMismatch, summary));
+        }
         Some(_) if mesh.is_isolated() => {
             let summary = "This box has compared its records with no other for a minute, so its templates may be outdated";
             return Some(Problem::new(ProblemKind::Isolated, summary));

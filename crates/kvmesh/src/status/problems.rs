@@ -19,6 +19,7 @@ pub enum ProblemKind {
     UnreadableFiles,
     NotEnrolled,
     NotAdmitted,
+    AddressFamilyMismatch,
     NotJoined,
     #[serde(rename = "no_witness")]
     NoSyncedPeer,
@@ -52,6 +53,8 @@ impl ProblemKind {
                 "Stop it, and run `kvmesh join` with the operator's invitation."),
             Self::NotAdmitted => ("Not admitted",
                 "Ask the operator for a new invitation, and run `kvmesh join --replace`."),
+            Self::AddressFamilyMismatch => ("Wrong address family",
+                "Set mesh.listen_address to [::]:11436, which has both families, and restart the box."),
             Self::NotJoined => ("Not joined",
                 "That is normal for the first box. Otherwise check that a box runs there and the network, or add another to mesh.join_addresses."),
             Self::NoSyncedPeer => ("Waiting for a third box",

@@ -28,4 +28,5 @@ mod signals;
 mod structured_output;
 mod template_races;
 mod trust;
+mod user_input;
 mod waits;
