@@ -233,7 +233,7 @@ mod tests {
             ("model.thread_count=257", "from 1 to 256"),
             ("model.name=", "empty"),
             ("http.allowed_origins=chat.example", "no scheme"),
-            ("http.allowed_hosts=box.local:11435", "or a port"),
+            ("http.allowed_hosts=*.local", "wildcards"),
             ("mesh=127.0.0.1:1", "is a table"),
             ("mesh={neighbor_count=3}", "is a table"),
             ("http=127.0.0.1:1", "is a table"),
