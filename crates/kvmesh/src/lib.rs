@@ -8,6 +8,7 @@ mod clock;
 mod commands;
 pub mod config;
 pub mod data_directory;
+mod home_directory;
 mod http_server;
 mod http_socket;
 mod label;
@@ -24,6 +25,7 @@ mod terminal;
 mod text_file;
 mod tls;
 mod viewer;
+mod web_names;
 mod wifi;
 
 pub use api::{Shutdown, create_router};

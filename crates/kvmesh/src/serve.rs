@@ -338,7 +338,7 @@ impl Services {
         credentials: Option<Credentials>,
     ) -> anyhow::Result<Self> {
         let listen_address = match credentials {
-            Some(_) => config.mesh.listen_address,
+            Some(_) => config.mesh.select_listen_address(),
             None => (Ipv4Addr::LOCALHOST, 0).into(),
         };
         let max_file_bytes = Arc::new(AtomicU64::new(DEFAULT_MAX_FILE_BYTES));

@@ -318,7 +318,13 @@ impl BlobDownloads {
         let busy_blobs: Vec<_> = queries.clone().map(|(_, query)| query.blob).collect();
         let nearby_query_count = queries.filter(|(peer, _)| is_nearby(peer)).count();
         let has_distant_query = busy_blobs.len() > nearby_query_count;
-        let is_under_load = is_congested || self.downloads.values().filter(|download| !download.holders.is_empty()).count() > 1;
+        let is_under_load = is_congested
+            || self
+                .downloads
+                .values()
+                .filter(|download| !download.holders.is_empty())
+                .count()
+                > 1;
         let is_available = |peer: &NodeId| {
             self.sources
                 .get(peer)
@@ -511,12 +517,16 @@ impl BlobDownloads {
         source.retry_time = (!pause.is_zero()).then_some(now + pause.min(MAX_QUEUEING_PAUSE));
         if let Some(query) = source.query.as_mut().filter(|query| query.blob == blob) {
             let count = query.awaited_indices.len();
-            query.awaited_indices.retain(|index| *index != chunk.index && *index < chunk.chunk_count);
+            query
+                .awaited_indices
+                .retain(|index| *index != chunk.index && *index < chunk.chunk_count);
             if query.awaited_indices.len() < count && query.deadline.is_some() {
                 query.has_chunk = true;
                 query.deadline = Some(deadline);
             }
-            source.query.take_if(|query| query.awaited_indices.is_empty());
+            source
+                .query
+                .take_if(|query| query.awaited_indices.is_empty());
         }
         // On a slow link, the chunks of the other holders are queued behind this one.
         let other_sources = self.sources.iter_mut().filter(|(other, _)| **other != peer);

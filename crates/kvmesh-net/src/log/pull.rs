@@ -72,7 +72,9 @@ impl Log {
             return result;
         }
         let number = merges.started_count.fetch_add(1, Ordering::Relaxed);
-        let result = self.pull_entries(peer, CallPolicy::READ, CallPolicy::CONTINUED_READ).await;
+        let result = self
+            .pull_entries(peer, CallPolicy::READ, CallPolicy::CONTINUED_READ)
+            .await;
         merges.results.lock().insert(peer, (number, result));
         result
     }
@@ -251,7 +253,9 @@ impl Log {
             match result {
                 Ok(Insertion::Added { .. }) => outcome.added_count += 1,
                 Ok(_) => {}
-                Err(_) => self.lock_replica().record_rejection(entry.id(), Rejection::Refused),
+                Err(_) => self
+                    .lock_replica()
+                    .record_rejection(entry.id(), Rejection::Refused),
             }
         }
         let ids: Vec<_> = entries.iter().map(|entry| entry.id()).collect();

@@ -340,9 +340,11 @@ impl Replica {
 
     /// `peer` has sent `summary` together with `ids`, after this box has inserted those.
     pub fn handle_summary(&mut self, peer: NodeId, summary: &Summary, ids: &[EntryId]) {
-        let is_missing = |id: &&EntryId| !self.register.contains(id) && self.get_rejection(id).is_none();
+        let is_missing =
+            |id: &&EntryId| !self.register.contains(id) && self.get_rejection(id).is_none();
         let missing_ids: Vec<_> = ids.iter().filter(is_missing).copied().collect();
-        self.machine.handle_offer(peer, ids, |id| missing_ids.contains(id));
+        self.machine
+            .handle_offer(peer, ids, |id| missing_ids.contains(id));
         self.machine.handle_digest(peer, summary.digest, get_time());
         self.add_holder(peer, summary, ids);
     }

@@ -109,7 +109,11 @@ impl Log {
         let mut queues = self.inner.store_queues.lock();
         let queue = queues.get_mut(&peer)?;
         queue.retain(|(_, sender)| !sender.is_closed());
-        let mut ids: Vec<_> = queue.iter().take(MAX_BATCH_LENGTH).map(|(id, _)| *id).collect();
+        let mut ids: Vec<_> = queue
+            .iter()
+            .take(MAX_BATCH_LENGTH)
+            .map(|(id, _)| *id)
+            .collect();
         if ids.is_empty() {
             queues.remove(&peer);
             return None;

@@ -68,7 +68,9 @@ impl Log {
             };
             let statuses = ids.iter().map(get_status).collect();
             // The next request may succeed.
-            replica.rejections.retain(|(id, rejection)| *rejection == Rejection::Obsolete || !ids.contains(id));
+            replica
+                .rejections
+                .retain(|(id, rejection)| *rejection == Rejection::Obsolete || !ids.contains(id));
             statuses
         };
         responder.respond(&encode(&statuses));
@@ -92,7 +94,9 @@ impl Log {
                 let replica = self.lock_replica();
                 let is_downloaded = |id: &mut EntryId| replica.is_downloaded(id, blobless_ids);
                 let mut ready_ids: Vec<_> = remaining_ids.extract_if(.., is_downloaded).collect();
-                ready_ids.retain(|id| replica.get_store_status(id, blobless_ids) == StoreStatus::Pending);
+                ready_ids.retain(|id| {
+                    replica.get_store_status(id, blobless_ids) == StoreStatus::Pending
+                });
                 let has_obsolete_entry = ready_ids.iter().any(|id| !replica.register.contains(id));
                 (ready_ids, has_obsolete_entry)
             };

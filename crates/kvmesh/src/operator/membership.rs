@@ -12,7 +12,7 @@ use super::invitation::{count_boxes, record_invitations};
 use super::kept_names::LeavingNames;
 use super::requests::fetch_snapshot;
 use super::session::{ChangeOptions, OperatorSession, record_members};
-use crate::label::{create_sort_key, find_duplicates};
+use crate::label::{create_sort_key, find_duplicates, normalize_label};
 use crate::terminal::{Output, format_table};
 use crate::viewer::ViewerOptions;
 
@@ -93,14 +93,17 @@ pub fn list_members(options: &ViewerOptions, output: Output) -> anyhow::Result<(
 /// Returns the one member whose label is `target`, or whose ID starts with it.
 pub fn find_member(view: &MeshView, target: &str) -> anyhow::Result<Arc<Member>> {
     let members = view.get_members();
+    let target = &normalize_label(target);
     let matches: Vec<_> = (members.iter())
-        .filter(|member| member.label == target || matches_id_prefix(&member.id, target))
+        .filter(|member| {
+            normalize_label(&member.label) == *target || matches_id_prefix(&member.id, target)
+        })
         .collect();
     match matches[..] {
         [member] => Ok(member.clone()),
         [] => match members
             .iter()
-            .find(|member| member.label.to_lowercase() == target.to_lowercase())
+            .find(|member| normalize_label(&member.label).to_lowercase() == target.to_lowercase())
         {
             Some(member) => bail!(
                 "no box has the label or ID {target:?}; did you mean {:?}?",
@@ -145,7 +148,8 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
         "a box cannot spread its own revocation; pass the --url of another box"
     );
     let label = member.as_ref().map(|member| &member.label);
-    read_before_revocation(&mut session, label.filter(|label| *label == target), id)?;
+    let target_label = label.filter(|label| normalize_label(label) == normalize_label(target));
+    read_before_revocation(&mut session, target_label, id)?;
     let view = &session.members_view;
     let description = label.map_or(format!("the box {id:?}"), |label| {
         format!("the box {id:?} of {label:?}")

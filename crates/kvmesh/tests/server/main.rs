@@ -30,4 +30,5 @@ mod structured_output;
 mod template_races;
 mod tls;
 mod trust;
+mod user_input;
 mod waits;
