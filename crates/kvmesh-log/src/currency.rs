@@ -22,7 +22,13 @@ const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// Without requests, the whole mesh begins about one read in this time.
 const READ_PERIOD_PER_MEMBER: Duration = Duration::from_secs(1);
 /// Between the reads for unknown names, which a client can repeat without end.
-const MIN_LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
+const MIN_LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
+/// Of the wait for such a read, during which the change may still be loading the channel.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
+/// A generous time for a change to reach every box, and its bounds.
+const SPREAD_TIME_PER_MEMBER: Duration = Duration::from_millis(25);
+const MIN_SPREAD_TIME: Duration = Duration::from_millis(500);
+const MAX_SPREAD_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -71,11 +77,13 @@ pub struct CurrencyTracker {
     required_read_number: u64,
     /// Of the last read that has succeeded, or whose waits the fallback has ended.
     released_read_number: u64,
-    /// Whether a read has timed out since the last event.
-    has_failed_read: bool,
+    /// When the first urgent read since the last event began.
+    urgent_read_time: Option<Instant>,
     /// Whether a status request has waited since the last event.
     has_check: bool,
-    lookup_time: Option<Instant>,
+    /// The earliest time of the next read for an unknown name, and whether a request waits for it.
+    lookup_time: Instant,
+    has_pending_lookup: bool,
     rng: StdRng,
 }
 
@@ -92,9 +100,10 @@ impl CurrencyTracker {
             next_read_number: 1,
             required_read_number: 1,
             released_read_number: 0,
-            has_failed_read: false,
+            urgent_read_time: None,
             has_check: false,
-            lookup_time: None,
+            lookup_time: now,
+            has_pending_lookup: false,
             rng,
         };
         tracker.schedule_read(now);
@@ -150,12 +159,12 @@ impl CurrencyTracker {
         self.currency = currency;
         self.change_time = now;
         self.required_read_number = self.next_read_number;
-        self.has_failed_read = false;
+        self.urgent_read_time = None;
         self.has_check = false;
         match self.schedule {
             // Its requests still wait, and the new read covers them.
             Schedule::Running { read, deadline } if read.is_urgent => {
-                self.start_read(true, deadline.max(now + READ_TIMEOUT));
+                self.start_read(true, deadline, now);
             }
             // Frequent pauses must not postpone the read without end.
             Schedule::Due(_) if !self.is_eager => {}
@@ -172,7 +181,14 @@ impl CurrencyTracker {
         self.schedule = Schedule::Due(now + delay);
     }
 
-    fn start_read(&mut self, is_urgent: bool, deadline: Instant) {
+    /// The read lasts until `min_deadline`, or for [`READ_TIMEOUT`] if that is longer.
+    fn start_read(&mut self, is_urgent: bool, min_deadline: Instant, now: Instant) {
+        if is_urgent {
+            self.urgent_read_time.get_or_insert(now);
+            // The read begins after every pending lookup.
+            self.has_pending_lookup = false;
+        }
+        let deadline = min_deadline.max(now + READ_TIMEOUT);
         let number = self.next_read_number;
         self.next_read_number += 1;
         let read = Read { number, is_urgent };
@@ -195,11 +211,11 @@ impl CurrencyTracker {
             None if self.is_eager && !matches!(self.schedule, Schedule::Running { .. }) => {
                 return None;
             }
-            // The network may have returned, or the random time of the first read has yet to come.
-            None if self.currency == Currency::AfterOutage || !self.has_failed_read => {
-                now + READ_WAIT_TIMEOUT
-            }
-            None => return None,
+            // The network may have returned.
+            None if self.currency == Currency::AfterOutage => now + READ_WAIT_TIMEOUT,
+            // The random time of the first read may have yet to come.
+            None => Some(self.urgent_read_time.unwrap_or(now) + READ_WAIT_TIMEOUT)
+                .filter(|deadline| now < *deadline)?,
         };
         let read_deadline = deadline.max(now + READ_TIMEOUT);
         match &mut self.schedule {
@@ -207,7 +223,7 @@ impl CurrencyTracker {
             Schedule::Running { read, deadline } if read.is_urgent => {
                 *deadline = read_deadline.max(*deadline);
             }
-            _ => self.start_read(true, read_deadline),
+            _ => self.start_read(true, read_deadline, now),
         }
         Some(Wait {
             min_read_number: self.required_read_number,
@@ -216,20 +232,20 @@ impl CurrencyTracker {
     }
 
     /// For a request to a current box that lacks the name. A change can be confirmed before it has
-    /// reached every box, so this wait needs a read that begins after the request. If none may begin,
-    /// it lasts until its deadline, by which the change has spread.
-    pub fn begin_lookup(&mut self, now: Instant) -> Wait {
-        let min_read_number = self.next_read_number;
-        let is_allowed = self
-            .lookup_time
-            .is_none_or(|time| now - time >= MIN_LOOKUP_INTERVAL);
-        if is_allowed && !self.is_eager && self.currency == Currency::Current {
-            self.lookup_time = Some(now);
-            self.start_read(true, now + READ_WAIT_TIMEOUT);
+    /// reached every box, so this wait needs a read that begins after the request. Without
+    /// `has_quorum_set`, or with sharing off, it lasts until the change has spread instead.
+    pub fn begin_lookup(&mut self, has_quorum_set: bool, now: Instant) -> Wait {
+        if self.is_eager || !has_quorum_set {
+            let spread_time = SPREAD_TIME_PER_MEMBER * self.member_count as u32;
+            return Wait {
+                min_read_number: u64::MAX,
+                deadline: now + spread_time.clamp(MIN_SPREAD_TIME, MAX_SPREAD_TIME),
+            };
         }
+        self.has_pending_lookup = true;
         Wait {
-            min_read_number,
-            deadline: now + READ_WAIT_TIMEOUT,
+            min_read_number: self.next_read_number,
+            deadline: now + LOOKUP_TIMEOUT,
         }
     }
 
@@ -245,7 +261,7 @@ impl CurrencyTracker {
                 Schedule::Running { deadline, .. } => deadline,
                 _ => now,
             };
-            self.start_read(true, deadline.max(now + READ_TIMEOUT));
+            self.start_read(true, deadline, now);
         }
         Some(Wait {
             min_read_number: self.required_read_number.max(self.released_read_number + 1),
@@ -260,10 +276,13 @@ impl CurrencyTracker {
     /// Returns the read that must be running now. The caller cancels any other.
     pub fn poll_read(&mut self, now: Instant) -> Option<Read> {
         match self.schedule {
+            _ if self.get_lookup_time().is_some_and(|time| time <= now) => {
+                self.lookup_time = now + MIN_LOOKUP_INTERVAL;
+                self.start_read(true, now, now);
+            }
             Schedule::Due(time) if time <= now => {
                 let start_deadline = self.get_start_deadline(now).filter(|_| self.is_eager);
-                let deadline = start_deadline.unwrap_or(now).max(now + READ_TIMEOUT);
-                self.start_read(self.is_eager, deadline);
+                self.start_read(self.is_eager, start_deadline.unwrap_or(now), now);
             }
             Schedule::Running { deadline, .. } if deadline <= now => self.handle_read_timeout(now),
             _ => {}
@@ -278,17 +297,21 @@ impl CurrencyTracker {
         if self.currency == Currency::Current {
             self.schedule = Schedule::Idle;
         } else {
-            self.has_failed_read = true;
             self.schedule_read(now + READ_TIMEOUT);
         }
     }
 
+    fn get_lookup_time(&self) -> Option<Instant> {
+        (self.has_pending_lookup && self.currency == Currency::Current).then_some(self.lookup_time)
+    }
+
     /// When [`Self::poll_read`] must be called again.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        match self.schedule {
+        let time = match self.schedule {
             Schedule::Idle => None,
             Schedule::Due(time) | Schedule::Running { deadline: time, .. } => Some(time),
-        }
+        };
+        time.into_iter().chain(self.get_lookup_time()).min()
     }
 
     /// Notes that `read` has merged with a read quorum.
@@ -302,7 +325,6 @@ impl CurrencyTracker {
             self.change_time = now;
         }
         self.start_time = None;
-        self.has_failed_read = false;
         if !matches!(self.schedule, Schedule::Running { read: other, .. } if other.number > read.number)
         {
             self.schedule = Schedule::Idle;

@@ -85,8 +85,8 @@ fn requests_stop_waiting_a_minute_after_a_start_without_a_quorum() {
     let (mut tracker, at) = start_tracker(1);
     let wait = tracker.begin_request(at(61.0)).unwrap();
     assert_eq!(wait.deadline, at(61.0) + READ_WAIT_TIMEOUT);
+    assert_eq!(tracker.begin_request(at(63.0)), None);
     assert_eq!(tracker.poll_read(at(71.0)), None);
-    assert_eq!(tracker.begin_request(at(71.0)), None);
     let retry_time = tracker.poll_timeout().unwrap();
     assert!(!tracker.poll_read(retry_time).unwrap().is_urgent);
 }
@@ -130,7 +130,7 @@ fn requests_do_not_change_the_reads_of_a_box_with_sharing_off() {
             }
             if has_requests {
                 tracker.begin_request(now);
-                tracker.begin_lookup(now);
+                tracker.begin_lookup(true, now);
                 tracker.begin_check(true, now);
             }
             let read = tracker.poll_read(now);
@@ -149,14 +149,15 @@ fn requests_do_not_change_the_reads_of_a_box_with_sharing_off() {
 fn unknown_names_start_reads_at_a_limited_rate_and_leave_the_box_current() {
     let (mut tracker, at) = start_tracker(1);
     make_current(&mut tracker, at(0.0));
-    let first_wait = tracker.begin_lookup(at(10.0));
+    let first_wait = tracker.begin_lookup(true, at(10.0));
     let read = tracker.poll_read(at(10.0)).unwrap();
-    let second_wait = tracker.begin_lookup(at(10.1));
+    let second_wait = tracker.begin_lookup(true, at(10.1));
     assert_eq!(tracker.poll_read(at(10.1)), Some(read));
     tracker.finish_read(read, at(10.2));
     assert!(tracker.has_wait_ended(first_wait, at(10.2)));
     assert!(!tracker.has_wait_ended(second_wait, at(10.2)));
-    tracker.begin_lookup(at(20.0));
+    assert_eq!(tracker.poll_timeout(), Some(at(11.0)));
+    assert_ne!(tracker.poll_read(at(11.0)).unwrap(), read);
     assert_eq!(tracker.poll_read(at(30.0)), None);
     let duration = tracker.get_current_duration(at(30.0));
     assert_eq!(duration, Some(Duration::from_secs(30)));

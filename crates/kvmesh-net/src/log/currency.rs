@@ -101,8 +101,8 @@ impl CurrencyMonitor {
     }
 
     /// Waits for the changes that were confirmed before this call, but have yet to reach this box.
-    pub async fn wait_for_recent_changes(&self) {
-        let wait = self.update_tracker(CurrencyTracker::begin_lookup);
+    pub async fn wait_for_recent_changes(&self, has_quorum_set: bool) {
+        let wait = self.update_tracker(|tracker, now| tracker.begin_lookup(has_quorum_set, now));
         self.finish_wait(wait).await;
     }
 

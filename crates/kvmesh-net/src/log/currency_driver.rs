@@ -8,7 +8,7 @@ use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kvmesh_core::identity::NodeId;
-use kvmesh_log::currency::Read;
+use kvmesh_log::currency::{Currency, Read};
 use kvmesh_log::quorum::MIN_COPY_COUNT;
 use tokio::time::{sleep, sleep_until};
 
@@ -22,6 +22,10 @@ const FALLBACK_CANDIDATE_COUNT: usize = 8;
 /// A peer that became current more recently may have started together with this box.
 const MIN_CURRENT_DURATION: Duration = Duration::from_secs(60);
 const FALLBACK_RETRY_DELAY: Duration = Duration::from_secs(4);
+/// Most reads have ended by then.
+const FALLBACK_DELAY: Duration = Duration::from_millis(300);
+/// After a long pause, the transport discards the packets that arrive within 10 ms.
+const RESUMPTION_DELAY: Duration = Duration::from_millis(25);
 const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(6);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -58,9 +62,14 @@ impl CurrencyDriver {
 
     async fn run_read(&self, read: Read) {
         let monitor = &self.log.inner.currency;
+        if monitor.get_currency() == Currency::Resumed {
+            sleep(RESUMPTION_DELAY).await;
+        }
         let run_fallback = async {
-            sleep(SILENCE_TIMEOUT).await;
+            sleep(FALLBACK_DELAY).await;
             self.merge_with_current_peers().await;
+            // If the network has just come up, the quorum responds to its next attempts.
+            sleep(SILENCE_TIMEOUT - FALLBACK_DELAY).await;
             monitor.update_tracker(|tracker, now| tracker.record_fallback(read, now));
             pending().await
         };

@@ -30,9 +30,10 @@ impl Mesh {
         if !is_known() && currency.is_current() {
             let wait_for_changes = async {
                 self.wait_for_first_merge().await;
-                // Otherwise a read has just ended.
-                if was_current {
-                    currency.wait_for_recent_changes().await;
+                let has_quorum_set = !log.get_active_sets().sets.is_empty();
+                // Otherwise a quorum read has just ended.
+                if was_current || !has_quorum_set {
+                    currency.wait_for_recent_changes(has_quorum_set).await;
                 }
             };
             let mut changes = log.subscribe();
