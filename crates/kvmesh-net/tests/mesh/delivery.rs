@@ -420,7 +420,7 @@ fn box_on_a_slow_link_downloads_each_missed_template_once() {
         for name in ["a", "b", "c", "d", "e"] {
             let (mesh, text) = (
                 &cluster.meshes[0],
-                name.to_owned() + &create_random_text(59_999),
+                create_random_text(60_000 - usize::from(name.as_bytes()[0] - b'a')),
             );
             (cluster.operator.publish_template(mesh, name, &text).await).unwrap();
         }
@@ -433,12 +433,15 @@ fn box_on_a_slow_link_downloads_each_missed_template_once() {
         });
         cluster.start_box(9).await;
         cluster.set_nearby_groups(10);
-        let requests =
-            ["a", "b", "c", "d", "e"].map(|name| request_model(&cluster.meshes[9], name));
-        assert_eq!(
-            futures::future::join_all(requests).await,
-            [Response::Current; 5]
-        );
+        let start_time = Instant::now();
+        for name in ["a", "b", "c", "d", "e"] {
+            assert_eq!(
+                request_model(&cluster.meshes[9], name).await,
+                Response::Current
+            );
+        }
+        let wait = start_time.elapsed();
+        assert!(wait < Duration::from_secs(60), "wait is {wait:?}");
         assert_eq!(cluster.meshes[9].get_published_templates().len(), 6);
     });
 }

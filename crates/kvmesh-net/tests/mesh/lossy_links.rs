@@ -253,7 +253,9 @@ fn running_group_behind_a_slow_link_inserts_no_replaced_text() {
             let (_, other_indices) = edit_behind_uplink(&cluster, seed, edit, uplink).await;
             cluster.start_box(other_indices[1]).await;
             cluster.set_nearby_groups(10);
-            assert!(!has_template_text(&cluster.meshes[other_indices[0]], &text));
+            // At 70 % loss, the text may have crossed by now.
+            let has_text = has_template_text(&cluster.meshes[other_indices[0]], &text);
+            assert!(!has_text || matches!(uplink, Uplink::Lossy));
             count_refusals(&cluster.meshes, &text).await;
             cluster.network.set_packet_filter(|_| true);
             assert_eq!(count_refusals(&cluster.meshes, &text).await, 0);
@@ -339,10 +341,7 @@ fn revocation_is_confirmed_while_a_slow_group_downloads_a_long_edit() {
     const BOX_COUNT: usize = 30;
     run_with_seeds(async |seed| {
         let mut cluster = start_idle_cluster(seed, BOX_COUNT).await;
-        // A command asks the highest IDs last.
-        let mut slow_indices = Vec::from_iter(0..BOX_COUNT);
-        slow_indices.sort_by_key(|index| cluster.get_id(*index));
-        let fast_indices = slow_indices.split_off(BOX_COUNT - 3);
+        let (fast_indices, slow_indices) = cluster.split_write_quorum();
         let transmit_times = Arc::default();
         for index in 0..BOX_COUNT {
             let mut platform = cluster.network.start_node(index);

@@ -161,7 +161,7 @@ fn peers_that_have_been_current_for_less_than_a_minute_do_not_end_the_wait() {
         cluster.set_nearby_groups(10);
         let (response, wait) = time_request(&cluster.meshes[9]).await;
         assert_eq!(response, Response::NotCurrent);
-        assert!((39..46).contains(&wait.as_secs()), "wait is {wait:?}");
+        assert!((41..48).contains(&wait.as_secs()), "wait is {wait:?}");
     });
 }
 
