@@ -21,12 +21,14 @@ pub const READ_WAIT_TIMEOUT: Duration = Duration::from_millis(1800);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// Without requests, the whole mesh begins about one read in this time.
 const READ_PERIOD_PER_MEMBER: Duration = Duration::from_secs(1);
+/// The delay after a failed read doubles up to this.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(320);
 /// Between the reads for unknown names, which a client can repeat without end.
 const MIN_LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
 /// Of the wait for such a read, during which the change may still be loading the channel.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
 /// A generous time for a change to reach every box, and its bounds.
-const SPREAD_TIME_PER_MEMBER: Duration = Duration::from_millis(25);
+const SPREAD_TIME_PER_MEMBER: Duration = Duration::from_millis(75);
 const MIN_SPREAD_TIME: Duration = Duration::from_millis(500);
 const MAX_SPREAD_TIME: Duration = Duration::from_secs(15);
 
@@ -70,7 +72,14 @@ pub struct CurrencyTracker {
     /// Whether reads begin without a request, and never because of one.
     is_eager: bool,
     member_count: usize,
+    /// The count with which the time of the next read was drawn.
+    scheduled_member_count: usize,
+    /// Whether the box is still looking for its mesh, which a read without a request cannot speed up.
+    has_yet_to_join: bool,
+    /// Whether no member has responded since the outage. The periodic comparisons look for one.
+    is_cut_off: bool,
     schedule: Schedule,
+    retry_delay: Duration,
     /// Reads are numbered from 1.
     next_read_number: u64,
     /// Of the first read that began after the last event.
@@ -96,7 +105,11 @@ impl CurrencyTracker {
             start_timeout: START_TIMEOUT,
             is_eager: false,
             member_count,
+            scheduled_member_count: member_count,
+            has_yet_to_join: false,
+            is_cut_off: false,
             schedule: Schedule::Idle,
+            retry_delay: READ_TIMEOUT,
             next_read_number: 1,
             required_read_number: 1,
             released_read_number: 0,
@@ -118,7 +131,8 @@ impl CurrencyTracker {
         (self.currency == Currency::Current).then(|| now - self.change_time)
     }
 
-    pub fn set_member_count(&mut self, member_count: usize) {
+    pub fn set_membership(&mut self, member_count: usize, has_yet_to_join: bool) {
+        self.has_yet_to_join = has_yet_to_join;
         self.member_count = member_count;
     }
 
@@ -150,17 +164,22 @@ impl CurrencyTracker {
 
     /// Call when a member responds after an outage.
     pub fn record_reconnection(&mut self, now: Instant) {
-        if self.is_eager && matches!(self.schedule, Schedule::Due(_)) {
-            self.schedule = Schedule::Due(now);
+        self.is_cut_off = false;
+        self.retry_delay = READ_TIMEOUT;
+        if self.currency != Currency::Current && !matches!(self.schedule, Schedule::Running { .. })
+        {
+            self.schedule_read(now);
         }
     }
 
     fn record_event(&mut self, currency: Currency, now: Instant) {
         self.currency = currency;
+        self.is_cut_off = currency == Currency::AfterOutage;
         self.change_time = now;
         self.required_read_number = self.next_read_number;
         self.urgent_read_time = None;
         self.has_check = false;
+        self.retry_delay = READ_TIMEOUT;
         match self.schedule {
             // Its requests still wait, and the new read covers them.
             Schedule::Running { read, deadline } if read.is_urgent => {
@@ -179,6 +198,7 @@ impl CurrencyTracker {
             false => period.mul_f64(self.rng.random()),
         };
         self.schedule = Schedule::Due(now + delay);
+        self.scheduled_member_count = self.member_count;
     }
 
     /// The read lasts until `min_deadline`, or for [`READ_TIMEOUT`] if that is longer.
@@ -280,6 +300,10 @@ impl CurrencyTracker {
                 self.lookup_time = now + MIN_LOOKUP_INTERVAL;
                 self.start_read(true, now, now);
             }
+            Schedule::Due(_) if self.is_cut_off && !self.is_eager => self.schedule = Schedule::Idle,
+            Schedule::Due(time) if time <= now && !self.is_eager && self.is_joining() => {
+                self.schedule_read(now + READ_TIMEOUT);
+            }
             Schedule::Due(time) if time <= now => {
                 let start_deadline = self.get_start_deadline(now).filter(|_| self.is_eager);
                 self.start_read(self.is_eager, start_deadline.unwrap_or(now), now);
@@ -297,8 +321,17 @@ impl CurrencyTracker {
         if self.currency == Currency::Current {
             self.schedule = Schedule::Idle;
         } else {
-            self.schedule_read(now + READ_TIMEOUT);
+            self.schedule_read(now + self.retry_delay);
+            // No request makes such a box try again, so only these reads find a distant quorum member.
+            if !(self.is_eager && self.is_cut_off) {
+                self.retry_delay = MAX_RETRY_DELAY.min(2 * self.retry_delay);
+            }
         }
+    }
+
+    /// Hundreds of boxes can join at once, each with a time that was drawn for a mesh of one.
+    fn is_joining(&self) -> bool {
+        self.has_yet_to_join || self.member_count > 2 * self.scheduled_member_count
     }
 
     fn get_lookup_time(&self) -> Option<Instant> {

@@ -174,3 +174,30 @@ fn only_the_first_status_request_after_an_event_starts_a_read_unless_it_is_force
     assert!(!tracker.has_wait_ended(wait, at(3.0)));
     assert_ne!(tracker.poll_read(at(3.0)).unwrap(), read);
 }
+
+#[test]
+fn joining_box_draws_the_time_of_its_read_again_and_failed_reads_back_off() {
+    let start_time = Instant::now();
+    let mut tracker = CurrencyTracker::new(start_time, 1, StdRng::seed_from_u64(1));
+    let mut read_times_s = Vec::new();
+    for time_s in 0..3600 {
+        tracker.set_membership(if time_s < 100 { 1 } else { 10 }, time_s < 100);
+        if let Some(read) = tracker.poll_read(start_time + Duration::from_secs(time_s))
+            && read.number > read_times_s.len() as u64
+        {
+            read_times_s.push(time_s);
+        }
+    }
+    assert!((110..=132).contains(&read_times_s[0]), "{read_times_s:?}");
+    assert!((12..=16).contains(&read_times_s.len()), "{read_times_s:?}");
+}
+
+#[test]
+fn cut_off_box_reads_without_a_request_only_after_its_reconnection() {
+    let (mut tracker, at) = start_tracker(1);
+    make_current(&mut tracker, at(0.0));
+    tracker.record_outage(at(10.0));
+    assert_eq!(tracker.poll_read(at(3600.0)), None);
+    tracker.record_reconnection(at(3600.0));
+    assert!(tracker.poll_read(at(4200.0)).is_some());
+}

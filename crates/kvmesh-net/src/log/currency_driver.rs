@@ -42,8 +42,9 @@ impl CurrencyDriver {
         loop {
             let update = monitor.wait_for_update();
             let member_count = self.log.directory().list_members().len();
+            let has_yet_to_join = self.log.directory().has_yet_to_join();
             let (read, deadline) = monitor.access_tracker(|tracker, now| {
-                tracker.set_member_count(member_count);
+                tracker.set_membership(member_count, has_yet_to_join);
                 (tracker.poll_read(now), tracker.poll_timeout())
             });
             if read != running_read {
