@@ -21,8 +21,16 @@ pub const READ_WAIT_TIMEOUT: Duration = Duration::from_millis(1800);
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// Without requests, the whole mesh begins about one read in this time.
 const READ_PERIOD_PER_MEMBER: Duration = Duration::from_secs(1);
+/// The delay after a failed read doubles up to this.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(320);
 /// Between the reads for unknown names, which a client can repeat without end.
-const MIN_LOOKUP_INTERVAL: Duration = Duration::from_secs(2);
+const MIN_LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
+/// Of the wait for such a read, during which the change may still be loading the channel.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
+/// A generous time for a change to reach every box, and its bounds.
+const SPREAD_TIME_PER_MEMBER: Duration = Duration::from_millis(75);
+const MIN_SPREAD_TIME: Duration = Duration::from_millis(500);
+const MAX_SPREAD_TIME: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -64,18 +72,27 @@ pub struct CurrencyTracker {
     /// Whether reads begin without a request, and never because of one.
     is_eager: bool,
     member_count: usize,
+    /// The count with which the time of the next read was drawn.
+    scheduled_member_count: usize,
+    /// Whether the box is still looking for its mesh, which a read without a request cannot speed up.
+    has_yet_to_join: bool,
+    /// Whether no member has responded since the outage. The periodic comparisons look for one.
+    is_cut_off: bool,
     schedule: Schedule,
+    retry_delay: Duration,
     /// Reads are numbered from 1.
     next_read_number: u64,
     /// Of the first read that began after the last event.
     required_read_number: u64,
     /// Of the last read that has succeeded, or whose waits the fallback has ended.
     released_read_number: u64,
-    /// Whether a read has timed out since the last event.
-    has_failed_read: bool,
+    /// When the first urgent read since the last event began.
+    urgent_read_time: Option<Instant>,
     /// Whether a status request has waited since the last event.
     has_check: bool,
-    lookup_time: Option<Instant>,
+    /// The earliest time of the next read for an unknown name, and whether a request waits for it.
+    lookup_time: Instant,
+    has_pending_lookup: bool,
     rng: StdRng,
 }
 
@@ -88,13 +105,18 @@ impl CurrencyTracker {
             start_timeout: START_TIMEOUT,
             is_eager: false,
             member_count,
+            scheduled_member_count: member_count,
+            has_yet_to_join: false,
+            is_cut_off: false,
             schedule: Schedule::Idle,
+            retry_delay: READ_TIMEOUT,
             next_read_number: 1,
             required_read_number: 1,
             released_read_number: 0,
-            has_failed_read: false,
+            urgent_read_time: None,
             has_check: false,
-            lookup_time: None,
+            lookup_time: now,
+            has_pending_lookup: false,
             rng,
         };
         tracker.schedule_read(now);
@@ -109,7 +131,8 @@ impl CurrencyTracker {
         (self.currency == Currency::Current).then(|| now - self.change_time)
     }
 
-    pub fn set_member_count(&mut self, member_count: usize) {
+    pub fn set_membership(&mut self, member_count: usize, has_yet_to_join: bool) {
+        self.has_yet_to_join = has_yet_to_join;
         self.member_count = member_count;
     }
 
@@ -141,21 +164,26 @@ impl CurrencyTracker {
 
     /// Call when a member responds after an outage.
     pub fn record_reconnection(&mut self, now: Instant) {
-        if self.is_eager && matches!(self.schedule, Schedule::Due(_)) {
-            self.schedule = Schedule::Due(now);
+        self.is_cut_off = false;
+        self.retry_delay = READ_TIMEOUT;
+        if self.currency != Currency::Current && !matches!(self.schedule, Schedule::Running { .. })
+        {
+            self.schedule_read(now);
         }
     }
 
     fn record_event(&mut self, currency: Currency, now: Instant) {
         self.currency = currency;
+        self.is_cut_off = currency == Currency::AfterOutage;
         self.change_time = now;
         self.required_read_number = self.next_read_number;
-        self.has_failed_read = false;
+        self.urgent_read_time = None;
         self.has_check = false;
+        self.retry_delay = READ_TIMEOUT;
         match self.schedule {
             // Its requests still wait, and the new read covers them.
             Schedule::Running { read, deadline } if read.is_urgent => {
-                self.start_read(true, deadline.max(now + READ_TIMEOUT));
+                self.start_read(true, deadline, now);
             }
             // Frequent pauses must not postpone the read without end.
             Schedule::Due(_) if !self.is_eager => {}
@@ -170,9 +198,17 @@ impl CurrencyTracker {
             false => period.mul_f64(self.rng.random()),
         };
         self.schedule = Schedule::Due(now + delay);
+        self.scheduled_member_count = self.member_count;
     }
 
-    fn start_read(&mut self, is_urgent: bool, deadline: Instant) {
+    /// The read lasts until `min_deadline`, or for [`READ_TIMEOUT`] if that is longer.
+    fn start_read(&mut self, is_urgent: bool, min_deadline: Instant, now: Instant) {
+        if is_urgent {
+            self.urgent_read_time.get_or_insert(now);
+            // The read begins after every pending lookup.
+            self.has_pending_lookup = false;
+        }
+        let deadline = min_deadline.max(now + READ_TIMEOUT);
         let number = self.next_read_number;
         self.next_read_number += 1;
         let read = Read { number, is_urgent };
@@ -195,11 +231,11 @@ impl CurrencyTracker {
             None if self.is_eager && !matches!(self.schedule, Schedule::Running { .. }) => {
                 return None;
             }
-            // The network may have returned, or the random time of the first read has yet to come.
-            None if self.currency == Currency::AfterOutage || !self.has_failed_read => {
-                now + READ_WAIT_TIMEOUT
-            }
-            None => return None,
+            // The network may have returned.
+            None if self.currency == Currency::AfterOutage => now + READ_WAIT_TIMEOUT,
+            // The random time of the first read may have yet to come.
+            None => Some(self.urgent_read_time.unwrap_or(now) + READ_WAIT_TIMEOUT)
+                .filter(|deadline| now < *deadline)?,
         };
         let read_deadline = deadline.max(now + READ_TIMEOUT);
         match &mut self.schedule {
@@ -207,7 +243,7 @@ impl CurrencyTracker {
             Schedule::Running { read, deadline } if read.is_urgent => {
                 *deadline = read_deadline.max(*deadline);
             }
-            _ => self.start_read(true, read_deadline),
+            _ => self.start_read(true, read_deadline, now),
         }
         Some(Wait {
             min_read_number: self.required_read_number,
@@ -216,20 +252,20 @@ impl CurrencyTracker {
     }
 
     /// For a request to a current box that lacks the name. A change can be confirmed before it has
-    /// reached every box, so this wait needs a read that begins after the request. If none may begin,
-    /// it lasts until its deadline, by which the change has spread.
-    pub fn begin_lookup(&mut self, now: Instant) -> Wait {
-        let min_read_number = self.next_read_number;
-        let is_allowed = self
-            .lookup_time
-            .is_none_or(|time| now - time >= MIN_LOOKUP_INTERVAL);
-        if is_allowed && !self.is_eager && self.currency == Currency::Current {
-            self.lookup_time = Some(now);
-            self.start_read(true, now + READ_WAIT_TIMEOUT);
+    /// reached every box, so this wait needs a read that begins after the request. Without
+    /// `has_quorum_set`, or with sharing off, it lasts until the change has spread instead.
+    pub fn begin_lookup(&mut self, has_quorum_set: bool, now: Instant) -> Wait {
+        if self.is_eager || !has_quorum_set {
+            let spread_time = SPREAD_TIME_PER_MEMBER * self.member_count as u32;
+            return Wait {
+                min_read_number: u64::MAX,
+                deadline: now + spread_time.clamp(MIN_SPREAD_TIME, MAX_SPREAD_TIME),
+            };
         }
+        self.has_pending_lookup = true;
         Wait {
-            min_read_number,
-            deadline: now + READ_WAIT_TIMEOUT,
+            min_read_number: self.next_read_number,
+            deadline: now + LOOKUP_TIMEOUT,
         }
     }
 
@@ -245,7 +281,7 @@ impl CurrencyTracker {
                 Schedule::Running { deadline, .. } => deadline,
                 _ => now,
             };
-            self.start_read(true, deadline.max(now + READ_TIMEOUT));
+            self.start_read(true, deadline, now);
         }
         Some(Wait {
             min_read_number: self.required_read_number.max(self.released_read_number + 1),
@@ -260,10 +296,17 @@ impl CurrencyTracker {
     /// Returns the read that must be running now. The caller cancels any other.
     pub fn poll_read(&mut self, now: Instant) -> Option<Read> {
         match self.schedule {
+            _ if self.get_lookup_time().is_some_and(|time| time <= now) => {
+                self.lookup_time = now + MIN_LOOKUP_INTERVAL;
+                self.start_read(true, now, now);
+            }
+            Schedule::Due(_) if self.is_cut_off && !self.is_eager => self.schedule = Schedule::Idle,
+            Schedule::Due(time) if time <= now && !self.is_eager && self.is_joining() => {
+                self.schedule_read(now + READ_TIMEOUT);
+            }
             Schedule::Due(time) if time <= now => {
                 let start_deadline = self.get_start_deadline(now).filter(|_| self.is_eager);
-                let deadline = start_deadline.unwrap_or(now).max(now + READ_TIMEOUT);
-                self.start_read(self.is_eager, deadline);
+                self.start_read(self.is_eager, start_deadline.unwrap_or(now), now);
             }
             Schedule::Running { deadline, .. } if deadline <= now => self.handle_read_timeout(now),
             _ => {}
@@ -278,17 +321,30 @@ impl CurrencyTracker {
         if self.currency == Currency::Current {
             self.schedule = Schedule::Idle;
         } else {
-            self.has_failed_read = true;
-            self.schedule_read(now + READ_TIMEOUT);
+            self.schedule_read(now + self.retry_delay);
+            // No request makes such a box try again, so only these reads find a distant quorum member.
+            if !(self.is_eager && self.is_cut_off) {
+                self.retry_delay = MAX_RETRY_DELAY.min(2 * self.retry_delay);
+            }
         }
+    }
+
+    /// Hundreds of boxes can join at once, each with a time that was drawn for a mesh of one.
+    fn is_joining(&self) -> bool {
+        self.has_yet_to_join || self.member_count > 2 * self.scheduled_member_count
+    }
+
+    fn get_lookup_time(&self) -> Option<Instant> {
+        (self.has_pending_lookup && self.currency == Currency::Current).then_some(self.lookup_time)
     }
 
     /// When [`Self::poll_read`] must be called again.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        match self.schedule {
+        let time = match self.schedule {
             Schedule::Idle => None,
             Schedule::Due(time) | Schedule::Running { deadline: time, .. } => Some(time),
-        }
+        };
+        time.into_iter().chain(self.get_lookup_time()).min()
     }
 
     /// Notes that `read` has merged with a read quorum.
@@ -302,7 +358,6 @@ impl CurrencyTracker {
             self.change_time = now;
         }
         self.start_time = None;
-        self.has_failed_read = false;
         if !matches!(self.schedule, Schedule::Running { read: other, .. } if other.number > read.number)
         {
             self.schedule = Schedule::Idle;
