@@ -87,19 +87,29 @@ pub async fn retry_until_success<T, E: std::fmt::Display, F: Future<Output = Res
 
 /// Replaces `path` atomically and durably. Calls for one path must not overlap.
 pub async fn commit_file(disk: &dyn Disk, path: &str, parts: Vec<Bytes>) -> io::Result<()> {
+    commit_file_via(disk, &format!("{path}{TEMPORARY_SUFFIX}"), path, parts).await
+}
+
+/// Like [`commit_file`]. Writes that share `temporary_path`, which is in the directory of `path`, leave
+/// at most one incomplete file, and must not overlap.
+pub async fn commit_file_via(
+    disk: &dyn Disk,
+    temporary_path: &str,
+    path: &str,
+    parts: Vec<Bytes>,
+) -> io::Result<()> {
     let (directory, _) = path.rsplit_once('/').expect("a path has a directory");
-    let temporary_path = format!("{path}{TEMPORARY_SUFFIX}");
     let result = async {
-        disk.write(&temporary_path, parts, true).await?;
+        disk.write(temporary_path, parts, true).await?;
         // If another commit's sync failed after this rename, this one's would succeed without it.
         let _guard = disk.lock_directory(directory).await;
-        disk.rename(&temporary_path, path).await?;
+        disk.rename(temporary_path, path).await?;
         disk.sync_directory(directory).await
     }
     .await;
     if result.is_err() {
         // Frees the space of a partial write. The first error is the one to report.
-        let _ = disk.remove(&temporary_path).await;
+        let _ = disk.remove(temporary_path).await;
     }
     result
 }

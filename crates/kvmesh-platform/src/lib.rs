@@ -26,7 +26,8 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 pub use disk::{
-    Disk, FileEntry, TEMPORARY_SUFFIX, commit_file, read_optional_file, retry_until_success,
+    Disk, FileEntry, TEMPORARY_SUFFIX, commit_file, commit_file_via, read_optional_file,
+    retry_until_success,
 };
 pub use disk_scheduler::{Deferral, DiskDeferral, DiskScheduler, READ_TIMEOUT, ReadPriority};
 pub use lock_map::LockMap;

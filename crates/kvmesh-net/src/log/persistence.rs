@@ -9,12 +9,14 @@ use bytes::Bytes;
 use kvmesh_control::backoff::Backoff;
 use kvmesh_core::identity::PublicKey;
 use kvmesh_log::{BlobRef, Entry, EntryId};
-use kvmesh_platform::{Disk, ReadPriority, commit_file};
+use kvmesh_platform::{Disk, ReadPriority, commit_file_via};
 use tokio::time::sleep;
 
 use super::handle::Log;
 use super::replica::BlobState;
-use super::segments::{DIRECTORY, Segments, format_segment_path, parse_segment_name};
+use super::segments::{
+    DIRECTORY, Segments, TEMPORARY_PATH, format_segment_path, parse_segment_name,
+};
 
 const BLOB_NAME_PREFIX: &str = "blob-";
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
@@ -174,7 +176,8 @@ impl Log {
         // Blobs come first, so that an entry that survives a power cut has its text.
         let mut blob_result = Ok(());
         for (blob, bytes) in unsaved_blobs {
-            blob_result = commit_file(disk, &format_blob_path(&blob), vec![bytes]).await;
+            blob_result =
+                commit_file_via(disk, TEMPORARY_PATH, &format_blob_path(&blob), vec![bytes]).await;
             if blob_result.is_err() {
                 break;
             }

@@ -10,11 +10,13 @@ use bytes::Bytes;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::PublicKey;
 use kvmesh_log::{Entry, EntryId};
-use kvmesh_platform::{Disk, commit_file};
+use kvmesh_platform::{Disk, commit_file_via};
 use serde::{Deserialize, Serialize};
 
 /// The log shares the directory of the records, so that a backup or a reset covers both.
 pub(super) const DIRECTORY: &str = "records";
+/// Of segments and blobs. The records' storage deletes it at the start.
+pub(super) const TEMPORARY_PATH: &str = "records/log.tmp";
 const NAME_PREFIX: &str = "log-";
 const FORMAT_HEADER: &[u8] = b"kvmesh log 1\n";
 const CHECKSUM_BYTES: usize = 16;
@@ -177,10 +179,9 @@ impl Segments {
             FORMAT_HEADER.into(),
             encode_frame(operator, &encode(&manifest)),
         ];
-        // A retry reuses the index, so that failed saves leave at most one temporary file.
         let index = self.next_index;
         let parts = parts.into_iter().chain(frames).collect();
-        commit_file(disk, &format_segment_path(index), parts).await?;
+        commit_file_via(disk, TEMPORARY_PATH, &format_segment_path(index), parts).await?;
         self.next_index = index.saturating_add(1);
         self.ids_by_index
             .retain(|index, _| !replaced_indices.contains(index));
