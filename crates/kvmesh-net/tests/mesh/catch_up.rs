@@ -75,7 +75,10 @@ async fn create_stale_boxes(stale_indices: &[usize]) -> Cluster {
     cluster.publish_template(0, "for members").await.unwrap();
     sleep_seconds(30).await;
     (stale_indices.iter()).for_each(|index| cluster.network.power_off_node(*index));
-    cluster.revoke_box(0, REVOKED).await;
+    match stale_indices.len() {
+        ..3 => cluster.revoke_box(0, REVOKED).await,
+        _ => cluster.revoke_box_without_quorum(0, REVOKED).await,
+    }
     sleep_seconds(60).await;
     cluster
 }

@@ -164,6 +164,18 @@ impl Cluster {
         self.meshes[index].submit_change(&encoded).await.unwrap();
     }
 
+    /// Like [`Self::revoke_box`], while too many quorum members are off for a confirmation.
+    pub async fn revoke_box_without_quorum(&self, index: usize, revoked_index: usize) {
+        let change = self.operator.sign_revocation(self.get_id(revoked_index));
+        let result = self.meshes[index]
+            .submit_change(&change.unwrap().encoded)
+            .await;
+        assert!(
+            matches!(result, Err(ChangeError::Unconfirmed(_))),
+            "{result:?}"
+        );
+    }
+
     /// Does not wait for the confirmation, which may need longer than the spread.
     pub fn start_revocation(&self, index: usize, revoked_index: usize) {
         let change = self.operator.sign_revocation(self.get_id(revoked_index));

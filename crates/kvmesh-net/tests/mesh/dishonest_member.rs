@@ -8,6 +8,7 @@ use bytes::Bytes;
 use kvmesh_core::codec::encode;
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::NodeId;
+use kvmesh_log::sync::Summary;
 use kvmesh_net::mesh::{
     Credentials, MAX_BOXES_PER_OPEN_INVITATION, MAX_RECORD_BYTES, MemberTopic, Mesh, MeshConfig,
     Urgency,
@@ -118,6 +119,7 @@ async fn start_stalling_link(cluster: &Cluster, real_ids: Vec<[u8; 8]>) {
                     VERSION,
                     Some(get_node_address(BOX_COUNT)),
                     vec![[9u8; 8]; 128],
+                    Summary::default(),
                 )),
                 LIST => encode(&(VERSION, &announcements, None::<()>)),
                 _ => encode(&(VERSION, Bytes::new())),
@@ -147,7 +149,7 @@ async fn start_stalling_link(cluster: &Cluster, real_ids: Vec<[u8; 8]>) {
 fn request_flood_gets_few_responses() {
     run_with_bounded_heap(MAX_HEAP_BYTES, async |cluster| {
         // Its response has 1 KB.
-        let request = encode(&(VERSION, COMPARE, false, 0u64));
+        let request = encode(&(VERSION, COMPARE, false, 0u64, Summary::default()));
         let victim_id = cluster.get_id(VICTIM);
         for _ in 0..12 {
             let transport = start_bare_transport(cluster);
@@ -213,7 +215,7 @@ fn rewrites_spread_at_a_low_rate_and_the_last_one_arrives() {
         let mut body = Bytes::new();
         for index in 0..7200u32 {
             body = index.to_le_bytes().repeat(250).into();
-            let slot = (index % 32) as u16;
+            let slot = index as u16 % topic.get_slot_count();
             (cluster.meshes[DISHONEST].publish_record(
                 topic,
                 slot,

@@ -42,7 +42,7 @@ fn sign_text(cluster: &Cluster, index: usize, name: &str, text: &str) -> (Arc<En
     (entry.unwrap(), blob.encode())
 }
 
-async fn append_text(cluster: &Cluster, index: usize, name: &str, text: &str) -> Arc<Entry> {
+pub async fn append_text(cluster: &Cluster, index: usize, name: &str, text: &str) -> Arc<Entry> {
     let (entry, blob) = sign_text(cluster, index, name, text);
     let log = cluster.meshes[index].log();
     log.append(std::slice::from_ref(&entry), &[blob])

@@ -96,7 +96,7 @@ fn change_is_not_confirmed_while_a_required_disk_fails() {
         });
         let result = cluster.publish_template(0, "first").await;
         assert!(
-            matches!(result, Err(ChangeError::NoQuorum(_))),
+            matches!(result, Err(ChangeError::Unconfirmed(_))),
             "{result:?}"
         );
         disk.set_faults(DiskFaults::default());
@@ -126,7 +126,10 @@ fn loaded_record_whose_sync_failed_is_written_again_without_duplicates() {
         disk.set_faults(DiskFaults::default());
         for _ in 0..3 {
             cluster.start_box(2).await;
-            sleep_seconds(1).await;
+            let log = cluster.meshes[0].log();
+            let ids: Vec<_> =
+                log.read(|register| register.iter().map(|entry| entry.id()).collect());
+            log.store_on(cluster.get_id(2), &ids).await.unwrap();
             let has_text = |file: &Bytes| String::from_utf8_lossy(file).contains(&text);
             assert!(disk.list_durable_files("records/").iter().any(has_text));
             let files = disk.copy_files("records/");
@@ -415,7 +418,7 @@ fn largest_record_of_each_topic_spreads_and_a_larger_one_is_refused() {
     run_simulation(async {
         let cluster = Cluster::start(LinkConfig::flat(3), 3).await;
         for (topic, slot_count, body_bytes) in [
-            (MemberTopic::TemplateAdvertisement, 32, 64 << 10),
+            (MemberTopic::TemplateAdvertisement, 24, 64 << 10),
             (MemberTopic::Evidence, 4, 2 << 10),
         ] {
             let publish_bytes = |slot, bytes| {

@@ -100,7 +100,7 @@ fn revoked_box_with_a_new_address_gets_no_record_from_boxes_that_missed_its_revo
         cluster.publish_template(0, "for members").await.unwrap();
         sleep_seconds(30).await;
         (4..REVOKED).for_each(|index| cluster.network.power_off_node(index));
-        cluster.revoke_box(0, REVOKED).await;
+        cluster.revoke_box_without_quorum(0, REVOKED).await;
         (0..4).for_each(|index| cluster.network.power_off_node(index));
         cluster.meshes[0] = start_wildcard_box(&cluster, 0, 0).await;
         for index in 1..BOX_COUNT {

@@ -30,10 +30,10 @@ async fn start_pair(seed: u64) -> Cluster {
     cluster
 }
 
-/// Publishes 32 records of three chunks each on [`SOURCE`].
+/// Publishes 24 records of four chunks each on [`SOURCE`].
 fn publish_large_records(cluster: &Cluster, urgency: Urgency) {
-    for slot in 0..32 {
-        let (topic, body) = (MemberTopic::TemplateAdvertisement, vec![1; 3800]);
+    for slot in 0..24 {
+        let (topic, body) = (MemberTopic::TemplateAdvertisement, vec![1; 5100]);
         (cluster.meshes[SOURCE].publish_record(topic, slot, body.into(), urgency)).unwrap();
     }
 }
