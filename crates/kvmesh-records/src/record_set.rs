@@ -28,6 +28,7 @@ pub struct RecordSet {
     quotas: BTreeMap<MemberTopic, Quota>,
     bucket_digests: [u64; BUCKET_COUNT],
     confirmed_digest: u64,
+    membership_digest: u64,
     members: BTreeMap<NodeId, Arc<Member>>,
     member_list: OnceLock<Arc<[Arc<Member>]>>,
     /// The encoded size of all records that were ever removed or replaced.
@@ -45,6 +46,7 @@ impl RecordSet {
             quotas: BTreeMap::new(),
             bucket_digests: [0; BUCKET_COUNT],
             confirmed_digest: 0,
+            membership_digest: 0,
             members: BTreeMap::new(),
             member_list: OnceLock::new(),
             removed_bytes: 0,
@@ -153,6 +155,9 @@ impl RecordSet {
         self.bucket_digests[get_bucket_index(record.id)] ^= bits;
         if record.header.key.requires_confirmation() {
             self.confirmed_digest ^= bits;
+        }
+        if record.header.key.topic == Topic::Membership {
+            self.membership_digest ^= bits;
         }
     }
 
@@ -343,6 +348,11 @@ impl RecordSet {
     /// Returns the digest of the records of [`Self::iter_confirmed`], in constant time.
     pub fn compute_confirmed_digest(&self) -> u64 {
         self.confirmed_digest
+    }
+
+    /// The XOR of the IDs of the membership records.
+    pub fn membership_digest(&self) -> u64 {
+        self.membership_digest
     }
 
     pub fn compute_digest(&self) -> u64 {

@@ -211,9 +211,10 @@ impl Mesh {
             }
             let successors = {
                 let state = &mut *self.lock_state();
-                let successors = state.list_successors();
+                let successor =
+                    iter_successors(&state.records.get_member_list(), state.local_id).next();
                 let member_count = state.records.members().len();
-                let link = (successors.first()).and_then(|id| state.link_table.links.get(id));
+                let link = successor.and_then(|id| state.link_table.links.get(&id));
                 let has_failure = request_count > 1
                     || state.contact.has_unanswered_query
                     || link.is_some_and(|link| !link.is_up());
@@ -236,7 +237,7 @@ impl Mesh {
                 }
                 state.contact.has_unanswered_query = false;
                 digest = state.records.compute_confirmed_digest();
-                successors
+                state.list_successors()
             };
             let start_time = Instant::now();
             let comparison;

@@ -17,12 +17,7 @@ use super::state::State;
 impl State {
     /// Covers the confirmed records and the member list.
     pub(super) fn compute_extended_digest(&self) -> u64 {
-        let records = &self.records;
-        records
-            .iter_topic(Topic::Membership)
-            .fold(records.compute_confirmed_digest(), |digest, record| {
-                digest ^ u64::from_le_bytes(record.id.0)
-            })
+        self.records.compute_confirmed_digest() ^ self.records.membership_digest()
     }
 
     /// The confirmed records after `cursor` that a request depends on, with the membership records
