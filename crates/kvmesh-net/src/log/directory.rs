@@ -44,5 +44,9 @@ pub(crate) trait MemberDirectory: Send + Sync {
 
     fn get_membership_record(&self, id: &NodeId) -> Option<Bytes>;
 
+    /// Returns whether the membership record of `id` is on flash, if this box has one. If not, it is
+    /// written at once.
+    fn request_membership_save(&self, id: &NodeId) -> bool;
+
     fn receive_records(&self, peer: NodeId, encoded: &[u8]);
 }

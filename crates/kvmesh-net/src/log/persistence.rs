@@ -10,7 +10,7 @@ use kvmesh_control::backoff::Backoff;
 use kvmesh_core::identity::PublicKey;
 use kvmesh_log::{BlobRef, Entry, EntryId};
 use kvmesh_platform::{Disk, ReadPriority, commit_file_via};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::handle::Log;
 use super::replica::BlobState;
@@ -20,6 +20,8 @@ use super::segments::{
 
 const BLOB_NAME_PREFIX: &str = "blob-";
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+const MEMBERSHIP_SAVE_TIMEOUT: Duration = Duration::from_secs(10);
+const FIRST_POLL_DELAY: Duration = Duration::from_millis(10);
 
 pub(super) fn format_blob_path(blob: &BlobRef) -> String {
     format!(
@@ -78,6 +80,9 @@ impl Log {
         blob: &BlobRef,
         priority: ReadPriority,
     ) -> io::Result<Option<Bytes>> {
+        if let Some(bytes) = self.lock_replica().get_recovered_blob(blob) {
+            return Ok(Some(bytes));
+        }
         let previous_state = match self.lock_replica().blobs.get(blob) {
             None => return Ok(None),
             Some(BlobState::Unsaved(bytes)) => return Ok(Some(bytes.clone())),
@@ -123,9 +128,10 @@ impl Log {
         ids: impl IntoIterator<Item = EntryId>,
     ) -> io::Result<()> {
         let mut loaded_blobs = BTreeSet::new();
+        let ids: Vec<_> = ids.into_iter().collect();
         {
             let replica = &mut *self.lock_replica();
-            for id in ids {
+            for &id in &ids {
                 replica.unsaved_ids.extend(replica.loaded_ids.take(&id));
                 let blob = replica.register.get(&id).and_then(|entry| entry.blob());
                 loaded_blobs.extend(blob.filter(|blob| {
@@ -140,7 +146,28 @@ impl Log {
                 self.lock_replica().blobs.insert(blob, state);
             }
         }
-        self.save(false).await
+        self.save(false).await?;
+        self.save_authors(&ids).await
+    }
+
+    /// Returns false while the membership record of the author of the entry `id` is being written.
+    /// After a power cut, a name is in effect only together with that record.
+    pub(super) fn request_author_save(&self, id: &EntryId) -> bool {
+        let author = self.read(|register| register.get(id)?.body().key.get_author());
+        author.is_none_or(|author| self.directory().request_membership_save(&author))
+    }
+
+    pub(super) async fn save_authors(&self, ids: &[EntryId]) -> io::Result<()> {
+        let deadline = Instant::now() + MEMBERSHIP_SAVE_TIMEOUT;
+        let mut delay = FIRST_POLL_DELAY;
+        while !ids.iter().all(|id| self.request_author_save(id)) {
+            if Instant::now() >= deadline {
+                return Err(io::Error::other("cannot save the member list"));
+            }
+            sleep(delay).await;
+            delay *= 2;
+        }
+        Ok(())
     }
 
     /// Writes all unsaved entries and blobs to flash.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
@@ -22,6 +22,9 @@ const OTHER_HEAD_RANK: u8 = 1;
 const HISTORY_RANK: u8 = 2;
 
 const MAX_REJECTION_COUNT: usize = 256;
+const MAX_RECOVERED_BLOB_COUNT: usize = 8;
+/// After this time, an entry beyond its author's rate limit is fetched again.
+const DEFERRAL_DURATION: Duration = Duration::from_secs(60);
 
 pub(super) fn get_time() -> Instant {
     tokio::time::Instant::now().into_std()
@@ -77,6 +80,9 @@ pub(super) struct Replica {
     pub is_voter: bool,
     members: Arc<[Arc<Member>]>,
     name_budget: ReceiverBudget,
+    deferral_end_time: Option<Instant>,
+    /// The latest downloads that replaced an unreadable file, whose new copy may be unreadable too.
+    recovered_blobs: VecDeque<(BlobRef, Bytes)>,
 }
 
 impl Replica {
@@ -100,6 +106,8 @@ impl Replica {
             is_voter: false,
             members: Arc::default(),
             name_budget: ReceiverBudget::new(),
+            deferral_end_time: None,
+            recovered_blobs: VecDeque::new(),
         };
         // An empty list equals the default one, so `set_members` would skip it.
         replica.register.set_members(members.clone());
@@ -169,6 +177,14 @@ impl Replica {
         self.rejections.truncate(MAX_REJECTION_COUNT);
     }
 
+    pub fn get_recovered_blob(&self, blob: &BlobRef) -> Option<Bytes> {
+        let (_, bytes) = self
+            .recovered_blobs
+            .iter()
+            .find(|(other, _)| other == blob)?;
+        self.has_blob(blob).then(|| bytes.clone())
+    }
+
     pub fn is_required(&self, blob: &BlobRef) -> bool {
         self.required_blobs.contains(blob)
     }
@@ -221,6 +237,8 @@ impl Replica {
                 .name_budget
                 .admit_entry(entry, &self.register, member_count)
         {
+            self.deferral_end_time
+                .get_or_insert(get_time() + DEFERRAL_DURATION);
             return Err(InsertError::RateLimitExceeded);
         }
         self.register.insert(entry.clone())
@@ -234,7 +252,11 @@ impl Replica {
             candidate.bytes = Some(bytes.clone());
         }
         if self.is_required(&blob) && self.blobs.get(&blob) != Some(&BlobState::Durable) {
-            self.blobs.insert(blob, BlobState::Unsaved(bytes.clone()));
+            let previous_state = self.blobs.insert(blob, BlobState::Unsaved(bytes.clone()));
+            if previous_state == Some(BlobState::Unreadable) {
+                self.recovered_blobs.push_front((blob, bytes.clone()));
+                self.recovered_blobs.truncate(MAX_RECOVERED_BLOB_COUNT);
+            }
             self.machine
                 .release_pushes(links, &notified_peers, get_time());
         }
@@ -340,6 +362,15 @@ impl Replica {
 
     /// `peer` has sent `summary` together with `ids`, after this box has inserted those.
     pub fn handle_summary(&mut self, peer: NodeId, summary: &Summary, ids: &[EntryId]) {
+        if self
+            .deferral_end_time
+            .take_if(|time| *time <= get_time())
+            .is_some()
+        {
+            self.rejections
+                .retain(|(_, rejection)| *rejection == Rejection::Obsolete);
+            self.machine.forget_comparisons();
+        }
         let is_missing =
             |id: &&EntryId| !self.register.contains(id) && self.get_rejection(id).is_none();
         let missing_ids: Vec<_> = ids.iter().filter(is_missing).copied().collect();

@@ -60,7 +60,7 @@ impl Log {
         let deadline = Instant::now() + RESPONSE_DELAY;
         let mut save = pin!(self.save_downloads(&ids, &blobless_ids, deadline));
         let result = timeout_at(deadline, &mut save).await.map_err(drop);
-        let statuses: Vec<_> = {
+        let mut statuses: Vec<_> = {
             let mut replica = self.lock_replica();
             let get_status = |id| match (replica.get_store_status(id, &blobless_ids), result) {
                 (StoreStatus::Pending, Ok(false)) => StoreStatus::WriteFailed,
@@ -73,6 +73,11 @@ impl Log {
                 .retain(|(id, rejection)| *rejection == Rejection::Obsolete || !ids.contains(id));
             statuses
         };
+        for (id, status) in std::iter::zip(&ids, &mut statuses) {
+            if *status == StoreStatus::Stored && !self.request_author_save(id) {
+                *status = StoreStatus::Pending;
+            }
+        }
         responder.respond(&encode(&statuses));
         if result.is_err() {
             // A save must not be cancelled.
@@ -107,7 +112,7 @@ impl Log {
                 return false;
             }
             if remaining_ids.is_empty() || timeout_at(deadline, changes.changed()).await.is_err() {
-                return true;
+                return self.save_authors(ids).await.is_ok();
             }
         }
     }

@@ -9,6 +9,7 @@ use kvmesh_control::reconcile::{Message, select_direct_peers};
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::sync::Link;
+use kvmesh_platform::timing::advance_deadline;
 use kvmesh_records::{Certificate, MAX_MEMBER_COUNT, Member, is_invitation_full};
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -179,6 +180,17 @@ impl MemberDirectory for Mutex<State> {
     fn get_membership_record(&self, id: &NodeId) -> Option<Bytes> {
         let state = self.lock();
         Some(state.records.get_membership_record(*id)?.encoded.clone())
+    }
+
+    fn request_membership_save(&self, id: &NodeId) -> bool {
+        let state = &mut *self.lock();
+        let record = state.records.get_membership_record(*id);
+        let is_unsaved = record.is_some_and(|record| state.unsaved_ids.contains(&record.id));
+        if is_unsaved {
+            advance_deadline(&mut state.save_deadline, Instant::now());
+            state.driver_wakeup.notify_one();
+        }
+        !is_unsaved
     }
 
     fn receive_records(&self, peer: NodeId, encoded: &[u8]) {

@@ -48,13 +48,21 @@ fn hash_withdrawal(name: NameHash, author: NodeId) -> u32 {
     derive_slot(&("withdrawn", name, author)) as u32
 }
 
+/// Stands for every name of `author` without a [`hash_name_in_effect`], because its checkpoint has
+/// replaced its older withdrawals.
+fn hash_checkpoint(author: NodeId) -> u32 {
+    derive_slot(&("checkpoint", author)) as u32
+}
+
 /// Returns the hashes of the withdrawn names of `author`, and of its ended namings whose names are
 /// unknown. Those of its names in effect precede the latter, even in a truncated list, because it may
 /// have named such a text again.
 fn hash_namings(register: &Register, author: NodeId) -> Vec<u32> {
     let entries = register.list_author_entries(author).into_iter();
+    let checkpoint = register.get_effective(&Key::NameCheckpoint(author));
     let ended_hashes: Vec<_> = entries
         .flat_map(|entry| hash_ended_namings(entry))
+        .chain(checkpoint.map(|_| hash_checkpoint(author)))
         .collect();
     let hash_name = |key: &Key| {
         let (name, entry) = (key.get_name_hash()?, register.get_effective(key)?);
@@ -144,7 +152,7 @@ impl FormerKeys {
             // The first builds of 0.7.0 hashed the name alone.
             || is_listed(derive_slot(name) as u32)
             || is_listed(hash_withdrawal(name_hash, author))
-            || (!is_in_effect && is_listed(former.tag))
+            || (!is_in_effect && (is_listed(former.tag) || is_listed(hash_checkpoint(author))))
     }
 
     /// Whether these keys prove that the box `member_id` had the ID `former_id`.
