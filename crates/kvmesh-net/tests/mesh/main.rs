@@ -14,6 +14,7 @@ mod lossy_join;
 mod lossy_links;
 mod lost_records;
 mod merging;
+mod named_templates;
 mod partial_connectivity;
 mod partitions;
 mod quorum_reads;

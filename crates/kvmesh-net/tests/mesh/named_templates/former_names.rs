@@ -1,22 +1,23 @@
-//! Commands on a box whose names are pending.
+//! Commands on a box that has names from a former mesh, or lists no other box.
 
-use kvmesh_records::FormerKeys;
+use kvmesh_log::legacy::names::encode_body;
+use kvmesh_net::log::names::{FormerKeys, FormerName, StoredNames};
 
 use super::*;
 
-/// Restarts box 0 with `texts` as pending names from a former mesh. Returns their names.
+/// Restarts box 0 with `texts` as names from a former mesh. Returns their names.
 async fn add_former_names(cluster: &mut Cluster, texts: &[String]) -> Vec<String> {
     // Until then, the member list is not on flash.
     sleep_seconds(30).await;
     cluster.network.kill_node(0);
     let mut names = Vec::new();
-    for (version_tag, text) in (1..).zip(texts) {
-        let (template, body) = NamedTemplate::encode("recipes", text).unwrap();
+    for (tag, text) in (1..).zip(texts) {
+        let template = NamedTemplate::new("recipes", text).unwrap();
         let author = create_key_pair(100).public_key();
-        let pending = PendingName {
+        let pending = FormerName {
             name: template.name().to_owned(),
-            body,
-            version_tag,
+            body: encode_body(&template),
+            tag,
             author,
             former_member_ids: [author].into(),
         };
@@ -36,7 +37,7 @@ fn naming_leaves_room_for_the_names_of_a_former_mesh() {
             let names = add_former_names(&mut cluster, &texts).await;
             let (mesh, text) = (&cluster.meshes[0], "b".repeat(35_000));
             assert_refused(mesh, "new", &text, "withdraw one first").await;
-            mesh.withdraw_named_template(&names[0]).await.unwrap();
+            withdraw_name(mesh, &names[0]).await.unwrap();
             name_text(mesh, "new", &text).await;
         });
     }
@@ -48,7 +49,7 @@ fn withdrawal_of_a_name_of_a_former_mesh_outlasts_a_power_cut_and_a_backup() {
         let mut cluster = Cluster::start(LinkConfig::flat(3), 3).await;
         let names = add_former_names(&mut cluster, &["soup".into()]).await;
         let files = cluster.network.get_disk(0).copy_files("");
-        (cluster.meshes[0].withdraw_named_template(&names[0]).await).unwrap();
+        withdraw_name(&cluster.meshes[0], &names[0]).await.unwrap();
         (0..3).for_each(|index| cluster.network.power_off_node(index));
         restore_isolated_box(&mut cluster, &files).await;
         for index in 1..3 {
@@ -64,7 +65,7 @@ fn withdrawal_on_a_single_box_outlasts_a_backup_once_the_mesh_has_grown() {
         let mut cluster = Cluster::start(LinkConfig::flat(3), 1).await;
         let name = name_text(&cluster.meshes[0], "recipes", "soup").await;
         let files = cluster.network.get_disk(0).copy_files("");
-        (cluster.meshes[0].withdraw_named_template(&name).await).unwrap();
+        withdraw_name(&cluster.meshes[0], &name).await.unwrap();
         for index in 1..3 {
             cluster.start_box(index).await;
         }
@@ -81,7 +82,7 @@ fn many_withdrawals_of_a_single_box_end_once_the_mesh_has_grown() {
         let mesh = &cluster.meshes[0];
         for index in 0..60 {
             let name = name_text(mesh, "draft", &index.to_string()).await;
-            mesh.withdraw_named_template(&name).await.unwrap();
+            withdraw_name(mesh, &name).await.unwrap();
         }
         for index in 0..7 {
             name_text(mesh, "final", &index.to_string()).await;
@@ -90,8 +91,13 @@ fn many_withdrawals_of_a_single_box_end_once_the_mesh_has_grown() {
             cluster.start_box(index).await;
         }
         sleep_seconds(60).await;
-        let paths = cluster.network.get_disk(0).list_paths("records/pending");
-        assert_eq!(paths.len(), 0);
+        let get_digest = |mesh: &Mesh| mesh.log().read(|register| register.digest());
+        assert!(
+            cluster
+                .meshes
+                .iter()
+                .all(|mesh| get_digest(mesh) == get_digest(&cluster.meshes[0]))
+        );
         wait_for_entries(&cluster, 7).await;
     });
 }
@@ -99,29 +105,58 @@ fn many_withdrawals_of_a_single_box_end_once_the_mesh_has_grown() {
 #[test]
 fn former_keys_show_the_withdrawal_of_a_backups_name_until_it_is_named_again() {
     run_simulation(async {
-        let cluster = Cluster::start(LinkConfig::flat(3), 3).await;
-        let load_view = async |index| {
+        let cluster = Cluster::start(LinkConfig::flat(4), 4).await;
+        let load_names = async |index| {
             sleep_seconds(30).await;
-            let credentials =
-                Credentials::enrol(&cluster.invitation, create_key_pair(index), "flat");
-            let disk = cluster.network.get_disk(index);
-            (MeshView::load(&disk, &credentials).await.unwrap(), disk)
+            let (disk, credentials) = (
+                cluster.network.get_disk(index),
+                create_credentials(&cluster, index),
+            );
+            (StoredNames::load(&disk, &credentials).await.unwrap(), disk)
         };
         let name = name_text(&cluster.meshes[0], "recipes", "soup").await;
         name_text(&cluster.meshes[0], "unrelated", "cake").await;
-        let (view, disk) = load_view(0).await;
-        let pending_names = PendingName::collect_own_names(&disk, &view, || 1).await;
-        let pending = &pending_names.unwrap()[0];
-        let shows_withdrawal = async |index| {
-            let (view, disk) = load_view(index).await;
+        let (names, _) = load_names(0).await;
+        let shows_withdrawals = async |index| {
+            let (other_names, disk) = load_names(index).await;
             let new_id = create_key_pair(100 + index).public_key();
-            (FormerKeys::save_replacement(&disk, &create_key_pair(index), new_id, &view).await)
+            let credentials = create_credentials(&cluster, index);
+            other_names
+                .save_former_key(&disk, &credentials, new_id)
+                .await
                 .unwrap();
-            (FormerKeys::load(&disk).await.unwrap()).shows_removal(new_id, pending)
+            let keys = FormerKeys::load(&disk).await.unwrap();
+            [0, 1].map(|index| keys.shows_removal(new_id, &names.own_names[index]))
         };
-        (cluster.meshes[0].withdraw_named_template(&name).await).unwrap();
-        assert!(shows_withdrawal(1).await);
+        withdraw_name(&cluster.meshes[0], &name).await.unwrap();
+        assert_eq!(shows_withdrawals(1).await, [true, false]);
+        for index in 0..40 {
+            let draft_name = name_text(&cluster.meshes[0], "draft", &index.to_string()).await;
+            withdraw_name(&cluster.meshes[0], &draft_name)
+                .await
+                .unwrap();
+        }
+        assert_eq!(shows_withdrawals(3).await, [true, false]);
         name_text(&cluster.meshes[0], "recipes", "soup").await;
-        assert!(!shows_withdrawal(2).await);
+        assert_eq!(shows_withdrawals(2).await, [false, false]);
+    });
+}
+
+#[test]
+fn enrolment_exports_no_partial_list_of_names_after_a_read_error() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(3), 3).await;
+        name_text(&cluster.meshes[0], "recipes", "soup").await;
+        sleep_seconds(30).await;
+        cluster.network.kill_node(0);
+        let disk = cluster.network.get_disk(0);
+        for path_prefix in ["records/0", "records/log-", "records/blob-"] {
+            for (fault, expected_count) in [(Some(ReadFault::Error), None), (None, Some(1))] {
+                disk.set_read_fault(path_prefix, fault);
+                let names = StoredNames::load(&disk, &create_credentials(&cluster, 0)).await;
+                let count = names.ok().map(|names| names.own_names.len());
+                assert_eq!(count, expected_count, "{path_prefix}");
+            }
+        }
     });
 }
