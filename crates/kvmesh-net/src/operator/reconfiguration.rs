@@ -4,8 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kvmesh_core::identity::NodeId;
-use kvmesh_log::quorum::{Candidate, MAX_SET_SIZE, MIN_COPY_COUNT, select_members};
-use kvmesh_log::{Change, Entry, EntryBody, Key, SetPhase, Value, ZoneId};
+use kvmesh_log::quorum::{
+    ActiveSets, Candidate, Goal, MAX_SET_SIZE, MIN_COPY_COUNT, Membership, QuorumTracker,
+    select_members,
+};
+use kvmesh_log::{Change, Entry, EntryBody, EntryId, Key, SetPhase, Value, ZoneId};
 use kvmesh_records::MeshView;
 
 use super::Operator;
@@ -35,6 +38,7 @@ impl Operator {
         if settled_members == Some(&members) {
             return Ok(());
         }
+        check_handover(active, view, &candidates)?;
         // A box with a new log is no voter, and the proposal would block every read until it is.
         target
             .send_request(Request::Transfer(members.clone()))
@@ -123,7 +127,7 @@ impl Operator {
             let rivals = candidates.iter().filter(|candidate| {
                 candidate.is_responsive && candidate.is_confirmed >= next.is_confirmed
             });
-            if rivals.count() >= MAX_SET_SIZE {
+            if rivals.count() >= MAX_SET_SIZE && !current_members.contains(&next.id) {
                 break;
             }
             let batch_size = probed_count.max(current_members.len());
@@ -177,4 +181,29 @@ impl Operator {
         });
         candidates
     }
+}
+
+/// Fails unless the responsive `candidates` can hand `active` over. A proposal that cannot complete
+/// would only add a set that every read needs.
+fn check_handover(
+    active: ActiveSets,
+    view: &MeshView,
+    candidates: &[Candidate],
+) -> Result<(), ChangeError> {
+    let mut tracker = QuorumTracker::new(Goal::Handover(EntryId([0; 16])), active);
+    for candidate in candidates
+        .iter()
+        .filter(|candidate| candidate.is_responsive)
+    {
+        tracker.record_response(candidate.id, true);
+    }
+    let membership = Membership {
+        box_count: candidates.len(),
+        revoked_ids: view.get_revoked_boxes().into_iter().collect(),
+    };
+    tracker.check_quorum(&membership).map_err(|error| {
+        ChangeError::NoQuorum(format!(
+            "{error}; `kvmesh quorum show` lists the others. If they are gone for good, run `kvmesh quorum recover`"
+        ))
+    })
 }

@@ -1,5 +1,6 @@
 //! Histories in which a set is named, replaced or lost. See journal/quorum.md.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use kvmesh_core::identity::KeyPair;
@@ -88,8 +89,8 @@ fn read_repeats_with_the_set_that_a_response_reveals() {
 fn new_set_needs_a_write_quorum_of_the_new_and_of_the_old_set() {
     run_simulation(async {
         let mut cluster = start_cluster(3).await;
-        let set_error_share = |cluster: &Cluster, write_error_share| {
-            for index in 3..12 {
+        let set_error_share = |cluster: &Cluster, indices: Range<usize>, write_error_share| {
+            for index in indices {
                 let faults = DiskFaults {
                     write_error_share,
                     ..DiskFaults::default()
@@ -97,7 +98,7 @@ fn new_set_needs_a_write_quorum_of_the_new_and_of_the_old_set() {
                 cluster.network.get_disk(index).set_faults(faults);
             }
         };
-        set_error_share(&cluster, 1.0);
+        set_error_share(&cluster, 3..12, 1.0);
         add_boxes(&mut cluster, 9).await;
         cluster
             .operator
@@ -106,17 +107,18 @@ fn new_set_needs_a_write_quorum_of_the_new_and_of_the_old_set() {
             .unwrap_err();
         assert_eq!(cluster.list_quorum_members(), [0, 1, 2]);
 
-        set_error_share(&cluster, 0.0);
-        cluster.kill_boxes(&[1, 2]);
+        set_error_share(&cluster, 3..12, 0.0);
+        set_error_share(&cluster, 1..3, 1.0);
         cluster
             .operator
             .update_quorum(&cluster.meshes[0])
             .await
             .unwrap_err();
+        assert_eq!(cluster.meshes[0].log().get_active_sets().sets.len(), 2);
         assert_unconfirmed(force_publication(&cluster, 0, "new").await);
 
         // The next command finishes the reconfiguration.
-        cluster.start_boxes(&[1, 2]).await;
+        set_error_share(&cluster, 1..3, 0.0);
         cluster.publish_template(0, "newer").await.unwrap();
         let active = cluster.meshes[0].log().get_active_sets();
         assert_eq!(active.get_settled_set().unwrap().members.len(), 12);

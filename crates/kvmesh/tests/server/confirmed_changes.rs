@@ -151,7 +151,7 @@ fn neither_a_dry_run_nor_a_read_error_erases_the_known_members() {
     assert!(members_path.is_symlink());
 }
 
-fn start_boxes(box_count: usize) -> Vec<TestBox> {
+pub fn start_boxes(box_count: usize) -> Vec<TestBox> {
     let mut boxes = Vec::new();
     for index in 0..box_count {
         boxes.push(TestBox::start_member(&format!("{index}A"), boxes.first()));

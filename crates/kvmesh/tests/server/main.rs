@@ -23,6 +23,7 @@ mod known_faults;
 mod limits;
 mod named_templates;
 mod operator_commands;
+mod quorum;
 mod request_fields;
 mod shared_texts;
 mod signals;

@@ -1,0 +1,75 @@
+//! What the commands report of the quorum, and how they recover it.
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::confirmed_changes::start_boxes;
+use crate::harness::{TestBox, wait_until};
+
+fn get_text(test_box: &TestBox) -> Value {
+    test_box.run_json_command(&["template", "show", "house"])["text"].take()
+}
+
+#[test]
+fn unconfirmed_change_has_its_own_exit_status_and_keeps_spreading() {
+    let mut boxes = start_boxes(5);
+    let key_option = boxes[0].write_operator_key();
+    boxes[0].publish_text("old", &[&key_option]);
+    for test_box in &mut boxes[3..] {
+        test_box.stop_process(Signal::TERM);
+    }
+    let path = boxes[0].write_file("house.txt", "new");
+    let output = boxes[0].run_command(&["template", "publish", &path, "--yes", &key_option]);
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), Some(3), "{stderr}");
+    for expected in [
+        "saved but not confirmed",
+        "only 3 of the 4",
+        "\"3A\"",
+        "\"4A\"",
+    ] {
+        assert!(stderr.contains(expected), "{stderr}");
+    }
+    boxes[4].start_process();
+    wait_until("the edit has spread", || {
+        (get_text(&boxes[4]) == "new").then_some(())
+    });
+}
+
+#[test]
+fn lost_quorum_is_reported_and_recovered_from_the_replica() {
+    let mut boxes = start_boxes(8);
+    let key_option = boxes[0].write_operator_key();
+    boxes[0].publish_text("old", &[&key_option]);
+    wait_until("all boxes have the edit", || {
+        let has_edit = |test_box: &TestBox| {
+            let quorum = test_box.run_json_command(&["quorum", "show"]);
+            quorum["sets"][0]["write_size"] == 5
+        };
+        boxes.iter().all(has_edit).then_some(())
+    });
+    let (lost_boxes, survivors) = boxes.split_at_mut(5);
+    for test_box in survivors.iter_mut() {
+        test_box.stop_process(Signal::TERM);
+    }
+    lost_boxes[0].publish_text("new", &[&key_option]);
+    let check_warning = |test_box: &TestBox, arguments: &[&str], expected: &str| {
+        let stdout = String::from_utf8(test_box.run_command(arguments).stdout).unwrap();
+        assert!(stdout.contains(expected), "{stdout}");
+    };
+    let expected = "If 1 more fail, no change can be confirmed";
+    check_warning(&lost_boxes[0], &["status", "--building"], expected);
+    for test_box in lost_boxes.iter_mut() {
+        test_box.stop_process(Signal::KILL);
+    }
+    survivors.iter_mut().for_each(TestBox::start_process);
+    check_warning(&survivors[0], &["doctor"], "kvmesh quorum recover");
+
+    let quorum = survivors[0].run_json_command(&["quorum", "recover", "--yes", &key_option]);
+    assert_eq!(quorum["sets"].as_array().unwrap().len(), 1);
+    assert_eq!(quorum["sets"][0]["members"].as_array().unwrap().len(), 3);
+    wait_until("the edit is restored", || {
+        (get_text(&survivors[2]) == "new").then_some(())
+    });
+    survivors[1].publish_text("newer", &[&key_option]);
+}
