@@ -434,44 +434,46 @@ fn revoke_offers_the_id_if_it_cannot_check_the_label() {
 }
 
 #[test]
-fn two_dead_boxes_of_three_are_revoked_once_both_labels_are_given() {
+fn two_dead_boxes_of_three_are_revoked_and_their_quorum_is_recovered() {
     let office_box = TestBox::start_member("office", None);
     let dead_boxes = ["1A", "1B"].map(|label| TestBox::start_member(label, Some(&office_box)));
     office_box.wait_for_members(3);
-    drop(dead_boxes);
     let key_option = &office_box.write_operator_key();
+    office_box.publish_text("Be kind.", &[key_option]);
+    drop(dead_boxes);
     office_box.abort_command(&["revoke", "1A", "--yes", key_option], "Does not answer");
     office_box.wait_for_members(3);
-    let result = office_box.run_json_command(&["revoke", "1B", "--yes", key_option]);
-    let expected_id = create_credentials("1A").key_pair.public_key();
-    assert_eq!(result["other_revoked_boxes"], json!({"1A": expected_id}));
+    let id = create_credentials("1A").key_pair.public_key().to_string();
+    office_box.abort_command(&["revoke", &id, "--yes", key_option], SAVE_MESSAGE);
+    let output = office_box.run_command(&["revoke", "1B", "--yes", key_option]);
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        output.status.success() && stderr.contains("kvmesh quorum recover"),
+        "{stderr}"
+    );
     office_box.wait_for_members(1);
+    office_box.run_json_command(&["quorum", "recover", "--yes", key_option]);
     office_box.publish_text("Be brief.", &[key_option]);
 }
 
 #[test]
-fn failed_revocation_of_two_boxes_names_both_ids() {
+fn failed_revocation_names_the_id_that_repeats_it() {
     let office_box = TestBox::start_member("office", None);
-    let dead_boxes = ["1A", "1B"].map(|label| TestBox::start_member(label, Some(&office_box)));
-    office_box.wait_for_members(3);
-    drop(dead_boxes);
+    let dead_box = TestBox::start_member("1A", Some(&office_box));
+    office_box.wait_for_members(2);
+    drop(dead_box);
     let key_option = &office_box.write_operator_key();
-    office_box.abort_command(&["revoke", "1A", "--yes", key_option], "Does not answer");
     // No segment can be saved below a file.
     let records_path = office_box.config.data_directory.join("records");
     wait_until("a file replaces the directory", || {
         _ = fs::remove_dir_all(&records_path);
         fs::write(&records_path, "").ok()
     });
-    let mut command = office_box.create_command(&["revoke", "1B", "--yes", key_option]);
-    let stderr = String::from_utf8(command.output().unwrap().stderr).unwrap();
-    for label in ["1A", "1B"] {
-        let id = create_credentials(label).key_pair.public_key();
-        assert!(
-            stderr.contains(&format!("`kvmesh revoke {id}`")),
-            "{stderr}"
-        );
-    }
+    let id = create_credentials("1A").key_pair.public_key();
+    office_box.assert_failure(
+        &["revoke", "1A", "--yes", key_option],
+        &format!("`kvmesh revoke {id}`"),
+    );
 }
 
 #[test]
