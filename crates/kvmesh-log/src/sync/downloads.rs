@@ -155,6 +155,12 @@ impl BlobDownloads {
         self.downloads.keys().copied().collect()
     }
 
+    /// Counts the missing blobs that have a holder.
+    pub fn count_active(&self) -> usize {
+        let downloads = self.downloads.values();
+        downloads.filter(|download| !download.holders.is_empty()).count()
+    }
+
     pub fn is_downloading_from(&self, peer: &NodeId) -> bool {
         self.downloads.keys().any(|blob| self.is_holder(peer, blob))
     }
@@ -318,13 +324,7 @@ impl BlobDownloads {
         let busy_blobs: Vec<_> = queries.clone().map(|(_, query)| query.blob).collect();
         let nearby_query_count = queries.filter(|(peer, _)| is_nearby(peer)).count();
         let has_distant_query = busy_blobs.len() > nearby_query_count;
-        let is_under_load = is_congested
-            || self
-                .downloads
-                .values()
-                .filter(|download| !download.holders.is_empty())
-                .count()
-                > 1;
+        let is_under_load = is_congested || self.count_active() > 1;
         let is_available = |peer: &NodeId| {
             self.sources
                 .get(peer)

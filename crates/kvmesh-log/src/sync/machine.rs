@@ -12,6 +12,8 @@ pub type SetDigest = [u8; 16];
 
 /// Several one-hop round trips, so that the two ends of a link rarely push an item at once.
 const NEARBY_PUSH_PERIOD: Duration = Duration::from_millis(60);
+/// While a box downloads several blobs, one push offers those that arrive within this time.
+const BATCHING_PERIOD: Duration = Duration::from_millis(1500);
 /// A push over a distant link waits a random part of a period. A few early pushes seed other
 /// regions, and most find that the item has arrived. All distant links cross the same few relays, so
 /// the period grows with the mesh.
@@ -209,14 +211,15 @@ impl<Id: Copy + Ord> SyncMachine<Id> {
         }
     }
 
-    /// Ends the hold of the pushes over the nearby `links`, and sends one even without items to the
-    /// nearby ones among `notified_peers`.
-    pub fn release_pushes(&mut self, links: &[Link], notified_peers: &[NodeId], now: Instant) {
+    /// Ends the hold of the pushes over the nearby `links`, and sends one even without items to those
+    /// among `notified_peers`. If `expects_more`, further calls will follow soon.
+    pub fn release_pushes(&mut self, links: &[Link], notified_peers: &[NodeId], expects_more: bool, now: Instant) {
+        let nearby_period = if expects_more { BATCHING_PERIOD } else { NEARBY_PUSH_PERIOD };
         for link in links {
             let state = self.peers.entry(link.peer).or_default();
             let is_notified = notified_peers.contains(&link.peer);
             let period = match link.is_nearby {
-                true if is_notified || !state.pending_ids.is_empty() => NEARBY_PUSH_PERIOD,
+                true if is_notified || !state.pending_ids.is_empty() => nearby_period,
                 false if is_notified && state.push_deadline.is_none() => MAX_DISTANT_PUSH_PERIOD,
                 _ => continue,
             };

@@ -258,7 +258,7 @@ impl Replica {
                 self.recovered_blobs.truncate(MAX_RECOVERED_BLOB_COUNT);
             }
             self.machine
-                .release_pushes(links, &notified_peers, get_time());
+                .release_pushes(links, &notified_peers, self.downloads.count_active() > 0, get_time());
         }
     }
 
