@@ -43,6 +43,8 @@ const ADDRESS_EXCHANGE_DELAY: Duration = Duration::from_secs(5);
 const UNSYNCED_ADDRESS_EXCHANGE_DELAY: Duration = Duration::from_secs(30);
 /// With the first round, this covers the direct peers.
 const LOCAL_WINDOW_SIZE: usize = 5;
+/// Of the first round. A few boxes that were off together have missed the same revocation.
+const SMALL_MESH_WINDOW_SIZE: usize = 6;
 const DIRECT_ROUND_COUNT: u32 = 2;
 /// Makes up for the local period, so that a box asks the last of 600 members within 30 s.
 const DISTANT_WINDOW_SIZE: usize = 120;
@@ -63,6 +65,7 @@ pub struct PeerSearch {
     pub has_only_one_peer: bool,
     /// When the first round is due if the neighbors are loaded.
     earliest_time: Instant,
+    first_window_size: usize,
     /// `None` in a small mesh, on a joining box, and once a loss of links has started a new sampling.
     local_period: Option<LocalPeriod>,
     run: Option<SearchRun>,
@@ -82,9 +85,9 @@ struct SearchRun {
 }
 
 impl SearchRun {
-    fn new(start_time: Instant) -> Self {
+    fn new(start_time: Instant, window_size: usize) -> Self {
         Self {
-            sampling: Sampling::new(start_time, NEARBY_LINK_COUNT),
+            sampling: Sampling::new(start_time, window_size),
             round_count: 0,
             start_time,
             poll_time: None,
@@ -98,7 +101,9 @@ impl SearchRun {
 impl PeerSearch {
     pub fn new(now: Instant, member_count: usize, rng: &mut StdRng) -> Self {
         let (mut earliest_time, mut start_time) = (now, now);
+        let mut first_window_size = SMALL_MESH_WINDOW_SIZE;
         if member_count > MAX_SMALL_MESH_MEMBER_COUNT {
+            first_window_size = NEARBY_LINK_COUNT;
             let jitter = MAX_START_JITTER.min(START_JITTER_PER_MEMBER * member_count as u32);
             earliest_time += jitter.mul_f64(rng.random());
             start_time += NEIGHBOR_TIMEOUT;
@@ -111,8 +116,9 @@ impl PeerSearch {
             moved_members: BTreeSet::new(),
             has_only_one_peer: false,
             earliest_time,
+            first_window_size,
             local_period: (member_count >= MIN_GOSSIP_MEMBER_COUNT).then(|| LocalPeriod::new(now)),
-            run: Some(SearchRun::new(start_time)),
+            run: Some(SearchRun::new(start_time, first_window_size)),
         }
     }
 
@@ -131,7 +137,10 @@ impl PeerSearch {
 
     pub fn record_loaded_neighbors(&mut self, now: Instant) {
         if self.run.as_ref().is_some_and(|run| run.round_count == 0) {
-            self.run = Some(SearchRun::new(self.earliest_time.max(now)));
+            self.run = Some(SearchRun::new(
+                self.earliest_time.max(now),
+                self.first_window_size,
+            ));
         }
     }
 
@@ -177,7 +186,7 @@ impl PeerSearch {
     pub fn record_link_loss(&mut self, now: Instant) {
         let run = self
             .run
-            .get_or_insert_with(|| SearchRun::new(now + LINK_LOSS_DELAY));
+            .get_or_insert_with(|| SearchRun::new(now + LINK_LOSS_DELAY, NEARBY_LINK_COUNT));
         if now >= self.sampling_deadline || self.respondents.len() == SYNCED_PEER_COUNT {
             self.respondents.clear();
             self.sampling_deadline = now + SAMPLING_DURATION;

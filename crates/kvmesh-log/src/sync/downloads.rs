@@ -158,7 +158,9 @@ impl BlobDownloads {
     /// Counts the missing blobs that have a holder.
     pub fn count_active(&self) -> usize {
         let downloads = self.downloads.values();
-        downloads.filter(|download| !download.holders.is_empty()).count()
+        downloads
+            .filter(|download| !download.holders.is_empty())
+            .count()
     }
 
     pub fn is_downloading_from(&self, peer: &NodeId) -> bool {

@@ -213,8 +213,18 @@ impl<Id: Copy + Ord> SyncMachine<Id> {
 
     /// Ends the hold of the pushes over the nearby `links`, and sends one even without items to those
     /// among `notified_peers`. If `expects_more`, further calls will follow soon.
-    pub fn release_pushes(&mut self, links: &[Link], notified_peers: &[NodeId], expects_more: bool, now: Instant) {
-        let nearby_period = if expects_more { BATCHING_PERIOD } else { NEARBY_PUSH_PERIOD };
+    pub fn release_pushes(
+        &mut self,
+        links: &[Link],
+        notified_peers: &[NodeId],
+        expects_more: bool,
+        now: Instant,
+    ) {
+        let nearby_period = if expects_more {
+            BATCHING_PERIOD
+        } else {
+            NEARBY_PUSH_PERIOD
+        };
         for link in links {
             let state = self.peers.entry(link.peer).or_default();
             let is_notified = notified_peers.contains(&link.peer);

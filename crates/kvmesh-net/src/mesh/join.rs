@@ -221,8 +221,8 @@ impl Mesh {
         result
     }
 
-    /// Downloads the records over a lossy path, as long as no other
-    /// member has delivered them and the channel is idle.
+    /// Downloads the log and then the records over a lossy path, unless another member has delivered
+    /// them, and as long as the channel is idle.
     async fn sync_with_copies(&self, address: SocketAddr, identification: Identification) {
         let peer = identification.id;
         let download_records = async {
@@ -231,27 +231,32 @@ impl Mesh {
             while self.lock_state().pull_queue.is_bulk() {
                 sleep(LOSSY_SYNC_DELAY).await;
             }
+            if self.lock_state().has_synced {
+                return;
+            }
             let _repetition = self
                 .transport()
                 .repeat_packets(address, identification.copy_count);
             loop {
-                if self.log().download_all_from(peer).await.is_some() {
-                    self.sync_with_peer(peer, RetryPolicy::REPEATED).await;
-                }
-                if !self.is_peer_running(&peer) {
+                let is_complete = self.log().download_all_from(peer).await.is_some()
+                    && self
+                        .sync_with_peer(peer, RetryPolicy::REPEATED)
+                        .await
+                        .is_some();
+                if is_complete || !self.is_peer_running(&peer) {
                     return;
                 }
                 sleep(DOWNLOAD_POLL_INTERVAL).await;
             }
         };
-        let wait_until_unneeded = async {
-            while !self.transport().is_congested() && !self.lock_state().has_synced {
+        let wait_for_congestion = async {
+            while !self.transport().is_congested() {
                 sleep(DOWNLOAD_POLL_INTERVAL).await;
             }
         };
         tokio::select! {
             biased;
-            () = wait_until_unneeded => {}
+            () = wait_for_congestion => {}
             () = download_records => {}
         }
     }
