@@ -72,24 +72,25 @@ pub enum Request {
     /// Offers a record. The response is whether it is on the receiver's flash.
     Confirm(Announcement),
     /// Asks for the revocations and invitation closures. The response is a [`ListResponse`], which
-    /// is empty if `digest` is that of the receiver's. Boxes before 0.3.0 do not respond.
+    /// is empty if `digest` is that of the receiver's.
     ListRevocations {
         digest: u64,
         cursor: Option<RecordKey>,
     },
-    /// `digest` covers the sender's confirmed records, optionally with their earlier versions and the
-    /// member list. The response is an `Option<ListResponse>`, which is empty if the digests are
-    /// equal, and `None` while a starting receiver looks for a synced peer. The receiver's
-    /// [`Summary`] follows it.
+    /// `digest` covers the sender's revocations, optionally with the member list. The response is a
+    /// [`DigestResponse`].
     QueryChanges {
         log_summary: Summary,
         digest: u64,
     },
-    /// Asks for a later page of that response. The response is a [`ListResponse`].
-    ListTemplates {
-        cursor: Option<RecordKey>,
-    },
     Broadcast(BroadcastRequest),
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct DigestResponse {
+    /// `None` while a starting sender looks for a synced peer.
+    pub is_different: Option<bool>,
+    pub log_summary: Summary,
 }
 
 #[derive(Serialize, Deserialize)]

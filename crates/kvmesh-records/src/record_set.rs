@@ -27,7 +27,7 @@ pub struct RecordSet {
     expelled_memberships: BTreeMap<NodeId, Arc<Record>>,
     quotas: BTreeMap<MemberTopic, Quota>,
     bucket_digests: [u64; BUCKET_COUNT],
-    confirmed_digest: u64,
+    revocation_digest: u64,
     membership_digest: u64,
     members: BTreeMap<NodeId, Arc<Member>>,
     member_list: OnceLock<Arc<[Arc<Member>]>>,
@@ -45,7 +45,7 @@ impl RecordSet {
             expelled_memberships: BTreeMap::new(),
             quotas: BTreeMap::new(),
             bucket_digests: [0; BUCKET_COUNT],
-            confirmed_digest: 0,
+            revocation_digest: 0,
             membership_digest: 0,
             members: BTreeMap::new(),
             member_list: OnceLock::new(),
@@ -153,8 +153,8 @@ impl RecordSet {
     fn toggle_digest(&mut self, record: &Record) {
         let bits = u64::from_le_bytes(record.id.0);
         self.bucket_digests[get_bucket_index(record.id)] ^= bits;
-        if record.header.key.requires_confirmation() {
-            self.confirmed_digest ^= bits;
+        if record.header.key.topic.is_revocation_topic() {
+            self.revocation_digest ^= bits;
         }
         if record.header.key.topic == Topic::Membership {
             self.membership_digest ^= bits;
@@ -297,12 +297,6 @@ impl RecordSet {
         (self.iter_after(cursor)).take_while(|record| record.header.key.topic.is_revocation_topic())
     }
 
-    /// Like [`Self::iter_after`], for the records that require a confirmation.
-    pub fn iter_confirmed(&self, cursor: Option<RecordKey>) -> impl Iterator<Item = &Arc<Record>> {
-        self.iter_after(cursor)
-            .filter(|record| record.header.key.requires_confirmation())
-    }
-
     pub fn has_revocations(&self) -> bool {
         self.iter_revocations(None).next().is_some()
     }
@@ -340,14 +334,9 @@ impl RecordSet {
         &self.bucket_digests
     }
 
-    pub fn compute_revocation_digest(&self) -> u64 {
-        (self.iter_revocations(None))
-            .fold(0, |digest, record| digest ^ u64::from_le_bytes(record.id.0))
-    }
-
-    /// Returns the digest of the records of [`Self::iter_confirmed`], in constant time.
-    pub fn compute_confirmed_digest(&self) -> u64 {
-        self.confirmed_digest
+    /// Of the revocations and closures.
+    pub fn revocation_digest(&self) -> u64 {
+        self.revocation_digest
     }
 
     /// The XOR of the IDs of the membership records.

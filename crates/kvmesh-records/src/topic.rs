@@ -68,13 +68,6 @@ pub struct RecordKey {
     pub slot: u128,
 }
 
-impl RecordKey {
-    /// Whether a command waits until the record is confirmed. It is saved and passed on without delay.
-    pub fn requires_confirmation(&self) -> bool {
-        self.topic.is_operator_topic()
-    }
-}
-
 /// The kinds of record that any member may sign. Each has a limit of slots per member and of size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum MemberTopic {

@@ -68,7 +68,7 @@ impl Log {
         let request = Request::GetChunks(ChunkRequest {
             blob: query.blob,
             base: query.base,
-            revocation_digest: self.directory().compute_revocation_digest(),
+            revocation_digest: self.directory().get_revocation_digest(),
             indices: query.indices,
         });
         let start_time = Instant::now();

@@ -33,7 +33,7 @@ pub(crate) trait MemberDirectory: Send + Sync {
     /// Notes a successful read, in which `peer` has responded. Later entries arrive over the links.
     fn record_quorum_read(&self, peer: Option<NodeId>);
 
-    fn compute_revocation_digest(&self) -> u64;
+    fn get_revocation_digest(&self) -> u64;
 
     /// Whether the revocation gate is open to `peer`, which has `revocation_digest`, and it has all
     /// revocations of this box. If not, the mesh compares revocations with it.

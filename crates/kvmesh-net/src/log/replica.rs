@@ -257,8 +257,12 @@ impl Replica {
                 self.recovered_blobs.push_front((blob, bytes.clone()));
                 self.recovered_blobs.truncate(MAX_RECOVERED_BLOB_COUNT);
             }
-            self.machine
-                .release_pushes(links, &notified_peers, self.downloads.count_active() > 0, get_time());
+            self.machine.release_pushes(
+                links,
+                &notified_peers,
+                self.downloads.count_active() > 0,
+                get_time(),
+            );
         }
     }
 

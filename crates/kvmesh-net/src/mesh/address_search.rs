@@ -114,7 +114,7 @@ impl Mesh {
 
     /// Ends the isolation. The periodic comparison asks a sender only once.
     async fn query_any_member(&self, peers: &[NodeId]) {
-        let digest = self.lock_state().records.compute_confirmed_digest();
+        let digest = self.lock_state().records.revocation_digest();
         let query_peer = |peer: &NodeId| self.query_changes(*peer, digest, RetryPolicy::PERSISTENT);
         let mut queries =
             FuturesUnordered::from_iter(peers.iter().take(QUERIED_PEER_COUNT).map(query_peer));

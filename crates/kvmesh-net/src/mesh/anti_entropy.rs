@@ -1,4 +1,4 @@
-//! Compares digests periodically, which delivers every confirmed record that pushes missed, and
+//! Compares digests periodically, which delivers every entry and revocation that pushes missed, and
 //! shows a box that it is cut off. See journal/bugs/W3-missed-records.md.
 //!
 //! A box that has compared with nobody for a while asks its neighbors, which is cheap. It also asks
@@ -10,7 +10,6 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kvmesh_control::links::iter_successors;
-use kvmesh_control::protocol::ListResponse;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::currency::CurrencyTracker;
 use rand::RngExt;
@@ -51,7 +50,7 @@ const BATCH_TRANSIT_TIME: Duration = Duration::from_secs(2);
 struct Comparison {
     peer: NodeId,
     digest: u64,
-    page: ListResponse,
+    is_different: bool,
 }
 
 impl State {
@@ -228,7 +227,7 @@ impl Mesh {
                     / MAX_RING_REQUESTS_PER_S;
                 let is_affordable = end_time.elapsed() >= min_interval
                     || request_count as usize * MAX_SPARSE_GROUP_SIZE >= member_count
-                    || digest != state.records.compute_confirmed_digest();
+                    || digest != state.records.revocation_digest();
                 // Before its first sync and in a long isolation, a box asks all members anyway.
                 let is_searching =
                     !state.has_synced || state.contact.has_isolation_timed_out(Instant::now());
@@ -236,7 +235,7 @@ impl Mesh {
                     continue;
                 }
                 state.contact.has_unanswered_query = false;
-                digest = state.records.compute_confirmed_digest();
+                digest = state.records.revocation_digest();
                 state.list_successors()
             };
             let start_time = Instant::now();
@@ -289,24 +288,35 @@ impl Mesh {
             // While membership records arrive, the lists differ without any being lost.
             Some(state.compute_extended_digest())
                 .filter(|digest| !is_busy && *digest == state.contact.compared_digest)
-                .unwrap_or(state.records.compute_confirmed_digest())
+                .unwrap_or(state.records.revocation_digest())
         };
         let policy = policy.with_urgency(true);
-        let page = self.query_changes(peer, digest, policy).await;
-        if page.is_some() {
+        let result = self.query_changes(peer, digest, policy).await;
+        if result.is_some() {
             self.lock_state().contact.periodic_packet_count += 1;
         }
-        page.map(|page| Comparison { peer, digest, page })
+        result.map(|is_different| Comparison {
+            peer,
+            digest,
+            is_different,
+        })
     }
 
-    async fn repair_difference(&self, Comparison { peer, digest, page }: Comparison) {
+    async fn repair_difference(
+        &self,
+        Comparison {
+            peer,
+            digest,
+            is_different,
+        }: Comparison,
+    ) {
         let repair = async {
-            if !page.announcements.is_empty() {
+            if is_different {
                 if self.get_members().len() >= MIN_CONGESTING_MEMBER_COUNT {
                     sleep(BATCH_TRANSIT_TIME).await;
                 }
-                self.exchange_changes(peer, page).await?;
-                // The difference may be in the member list, the earlier versions or this box's address.
+                self.exchange_revocations(peer, RetryPolicy::NORMAL).await?;
+                // The difference may be in the member list or this box's address.
                 if digest == self.lock_state().compute_extended_digest() {
                     self.sync_with_peer(peer, RetryPolicy::NORMAL).await?;
                 }

@@ -93,19 +93,6 @@ impl Mesh {
         request: &Request,
         policy: RetryPolicy,
     ) -> Option<T> {
-        if self.lock_state().needs_revocations_first(&peer, request) {
-            Box::pin(self.exchange_revocations(peer, policy)).await?;
-        }
-        self.send_with_retries(peer, request, policy).await
-    }
-
-    /// Like [`Mesh::call_peer`], whichever revocations `peer` lacks.
-    pub(super) async fn send_with_retries<T: DeserializeOwned>(
-        &self,
-        peer: NodeId,
-        request: &Request,
-        policy: RetryPolicy,
-    ) -> Option<T> {
         let payload = encode_message(request);
         let round_trip_time = self.transport().peers().get_status(&peer).round_trip_time;
         let is_distant = self.lock_state().link_table.is_distant(&peer);

@@ -157,14 +157,14 @@ impl MemberDirectory for Mutex<State> {
         }
     }
 
-    fn compute_revocation_digest(&self) -> u64 {
-        self.lock().records.compute_revocation_digest()
+    fn get_revocation_digest(&self) -> u64 {
+        self.lock().records.revocation_digest()
     }
 
     fn admit_blob_request(&self, peer: &NodeId, revocation_digest: u64) -> bool {
         let mut state = self.lock();
         let has_revocations = !state.records.has_revocations()
-            || revocation_digest == state.records.compute_revocation_digest()
+            || revocation_digest == state.records.revocation_digest()
             || state.reconciler.has_acknowledged(peer);
         let is_admitted = has_revocations && state.may_serve_records(peer);
         if !is_admitted {

@@ -79,7 +79,7 @@ impl Mesh {
         };
         if self.inner.own_join_addresses.lock().is_empty()
             || !self.log().read(|register| register.is_empty())
-            || (self.lock_state().records.iter_confirmed(None).next()).is_some()
+            || self.lock_state().records.has_revocations()
         {
             return;
         }

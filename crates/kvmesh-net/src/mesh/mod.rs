@@ -8,7 +8,7 @@ mod administration;
 mod anti_entropy;
 mod broadcast;
 mod calls;
-mod confirmed_sync;
+mod comparison;
 mod directory;
 mod download;
 mod driver;

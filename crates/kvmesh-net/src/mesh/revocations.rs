@@ -33,33 +33,6 @@ impl State {
         (own_record.into_iter()).chain(self.records.iter_revocations(cursor))
     }
 
-    /// Whether `request` offers a text to a peer that may lack a revocation, and would then pass the
-    /// text on to the revoked box.
-    pub(super) fn needs_revocations_first(&self, peer: &NodeId, request: &Request) -> bool {
-        if !self.records.has_revocations() || self.reconciler.has_acknowledged(peer) {
-            return false;
-        }
-        let is_text = |record: &Arc<Record>| {
-            let key = record.header.key;
-            key.requires_confirmation() && !key.topic.is_revocation_topic()
-        };
-        let announces_text =
-            |item: &Announcement| self.records.get_by_id(&item.id).is_some_and(is_text);
-        match request {
-            Request::Confirm(announcement) => announces_text(announcement),
-            Request::Push {
-                records,
-                announcements,
-                ..
-            } => {
-                let operator = &self.own_records.credentials.operator;
-                let mut records = Record::verify_all(operator, records).flatten();
-                announcements.iter().any(announces_text) || records.any(|record| is_text(&record))
-            }
-            _ => false,
-        }
-    }
-
     /// Answers [`Request::ListRevocations`].
     pub fn list_revocations(
         &mut self,
@@ -67,7 +40,7 @@ impl State {
         digest: u64,
         cursor: Option<RecordKey>,
     ) -> ListResponse {
-        if digest == self.records.compute_revocation_digest() {
+        if digest == self.records.revocation_digest() {
             self.reconcile(Message::Acknowledged(*peer));
             return ListResponse::default();
         }
@@ -94,12 +67,12 @@ impl Mesh {
         peer: NodeId,
         policy: RetryPolicy,
     ) -> Option<()> {
-        let digest = self.lock_state().records.compute_revocation_digest();
+        let digest = self.lock_state().records.revocation_digest();
         let create_request = |cursor| Request::ListRevocations { digest, cursor };
         let page: ListResponse = (self.call_peer(peer, &create_request(None), policy)).await?;
         if page.announcements.is_empty() {
             let mut state = self.lock_state();
-            if digest == state.records.compute_revocation_digest() {
+            if digest == state.records.revocation_digest() {
                 state.reconcile(Message::Acknowledged(peer));
             }
             state.reconcile(Message::Downloaded(peer));
@@ -130,8 +103,7 @@ impl Mesh {
             create_revocation_pushes(state.link_table.is_selected(&peer), records)
         };
         for request in requests {
-            (self.send_with_retries::<()>(peer, &request, RetryPolicy::NORMAL.with_urgency(true)))
-                .await?;
+            (self.call_peer::<()>(peer, &request, RetryPolicy::NORMAL.with_urgency(true))).await?;
         }
         Some(())
     }
@@ -177,7 +149,7 @@ impl Mesh {
         peer: NodeId,
         policy: RetryPolicy,
     ) -> Option<()> {
-        let digest = self.lock_state().records.compute_revocation_digest();
+        let digest = self.lock_state().records.revocation_digest();
         let request = Request::ListRevocations {
             digest,
             cursor: None,

@@ -65,9 +65,7 @@ impl Mesh {
         };
         !state.may_serve_records(&peer)
             && match request {
-                Request::Compare { .. } | Request::List { .. } | Request::ListTemplates { .. } => {
-                    true
-                }
+                Request::Compare { .. } | Request::List { .. } => true,
                 Request::Pull { ids, .. } => {
                     !(ids.iter().filter_map(|id| state.records.get_by_id(id))).all(is_public)
                 }
@@ -159,17 +157,7 @@ impl Mesh {
             Request::QueryChanges {
                 log_summary,
                 digest,
-            } => {
-                self.log().handle_summary(peer, &log_summary);
-                let page = self.answer_change_query(peer, digest);
-                encode_message(&(page, self.log().create_summary(peer)))
-            }
-            Request::ListTemplates { cursor } => {
-                let state = self.lock_state();
-                encode_message(&ListResponse::create_page(
-                    state.iter_offered_changes(cursor),
-                ))
-            }
+            } => encode_message(&self.answer_change_query(peer, digest, &log_summary)),
             Request::Pull { ids, offset } => encode_message(&read_chunk(
                 &self.lock_state().records,
                 &ids,

@@ -22,7 +22,7 @@ impl Mesh {
         let mut state = State::new(&config, &records, platform.fork_rng());
         // A segment whose sync failed before a kill is readable, but no later sync makes it durable.
         // So this box confirms no loaded record before it has written it again.
-        state.unsaved_ids = (state.records.iter_confirmed(None))
+        state.unsaved_ids = (state.records.iter_revocations(None))
             .map(|record| record.id)
             .collect();
         state.save_deadline = (!state.unsaved_ids.is_empty()).then(Instant::now);

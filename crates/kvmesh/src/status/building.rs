@@ -80,7 +80,7 @@ pub struct Totals {
     pub prompt_count: u64,
     pub saved_time_s: f64,
     pub sent_bytes: u64,
-    /// Over the recent prompts of `wait_box_count` boxes. Boxes with 0.4.0 do not list theirs.
+    /// Over the recent prompts of `wait_box_count` boxes.
     pub waits: Option<WaitSummary>,
     #[serde(default)]
     pub wait_box_count: usize,
@@ -95,29 +95,17 @@ pub struct SlowBox {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct BoxWaits {
     pub p50_s: f64,
-    /// A box with 0.4.0 reports its 95th percentile instead, and none of the optional fields.
     pub p99_s: f64,
-    pub prompt_count: Option<usize>,
-    pub abandoned_count: Option<usize>,
+    pub prompt_count: usize,
+    pub abandoned_count: usize,
     /// Of the wait at the 99th percentile.
-    pub cause: Option<WaitCause>,
+    pub cause: WaitCause,
     /// The cause and the abandoned prompts, in words.
     pub description: String,
 }
 
 impl BoxWaits {
-    fn new(report: &BoxReport, waits: Option<&WaitReport>) -> Option<Self> {
-        let usage = report.usage.as_ref()?;
-        let Some(waits) = waits else {
-            return Some(Self {
-                p50_s: usage.median_ttft_s?.into(),
-                p99_s: usage.p95_ttft_s?.into(),
-                prompt_count: None,
-                abandoned_count: None,
-                cause: None,
-                description: "Unknown: its version reports only p50 and p95".to_owned(),
-            });
-        };
+    fn new(waits: &WaitReport) -> Option<Self> {
         let WaitSummary {
             prompt_count,
             abandoned_count,
@@ -131,9 +119,9 @@ impl BoxWaits {
         Some(Self {
             p50_s,
             p99_s,
-            prompt_count: Some(prompt_count),
-            abandoned_count: Some(abandoned_count),
-            cause: Some(waits.cause),
+            prompt_count,
+            abandoned_count,
+            cause: waits.cause,
             description,
         })
     }
@@ -216,7 +204,7 @@ impl BuildingStatus {
         local_result.is_current = true;
         local_result.report = Some((local_report, tokio::time::Instant::now()));
         local_result.waits = reporter.report_waits();
-        local_result.inventory = Inventory::from_list(&tag_list, &local_templates, true);
+        local_result.inventory = Inventory::from_list(&tag_list, &local_templates);
         for result in results.values_mut() {
             if let Some((report, _)) = &mut result.report {
                 report.redact_usage(grant.is_some());
@@ -358,7 +346,7 @@ fn describe_boxes(
             evidence,
             cached_template_count: inventory.count_cached(),
             inventory,
-            waits: (report.as_ref()).and_then(|(report, _)| BoxWaits::new(report, waits.as_ref())),
+            waits: waits.as_ref().and_then(BoxWaits::new),
             report: report.map(|(report, _)| report),
         }
     };

@@ -6,8 +6,6 @@ use kvmesh_core::digest::Digest;
 use kvmesh_node::TemplateStatus;
 use serde::{Deserialize, Serialize};
 
-/// A report of format version 1 lists this many texts, and omits the others without notice.
-pub const MAX_UNPAGED_TEMPLATE_COUNT: usize = 128;
 pub const TAGS_PER_PAGE: usize = 64;
 /// As many bytes as [`TAGS_PER_PAGE`] entries take.
 const FLAGS_PER_PAGE: usize = TAGS_PER_PAGE * size_of::<TemplateReport>() * 8;
@@ -140,13 +138,8 @@ impl TagList {
 pub struct Inventory(Vec<TemplateState>);
 
 impl Inventory {
-    /// A text that `templates` omits is missing if the list `is_complete`, and otherwise unknown.
-    pub fn from_list(list: &TagList, templates: &[TemplateReport], is_complete: bool) -> Self {
-        let omitted_state = match is_complete {
-            true => TemplateState::Missing,
-            false => TemplateState::Unknown,
-        };
-        Self(match_tags(&list.tags, templates, omitted_state))
+    pub fn from_list(list: &TagList, templates: &[TemplateReport]) -> Self {
+        Self(match_tags(&list.tags, templates))
     }
 
     pub fn get_state(&self, index: usize) -> TemplateState {
@@ -171,7 +164,7 @@ impl Inventory {
             (page.next_tag).map_or(tag_count, |tag| list.find_index(tag).max(start_index));
         let tags = &list.tags[start_index..end_index];
         let states = match &page.entries {
-            PageEntries::Tags(templates) => match_tags(tags, templates, TemplateState::Missing),
+            PageEntries::Tags(templates) => match_tags(tags, templates),
             PageEntries::Flags(bytes) => (0..tags.len())
                 .map(|index| Some(bytes.get(index / 8)? >> (index % 8) & 1 == 1))
                 .map(|flag| flag.map_or(TemplateState::Unknown, TemplateState::from_flag))
@@ -192,12 +185,8 @@ impl Inventory {
     }
 }
 
-fn match_tags(
-    sorted_tags: &[TemplateTag],
-    templates: &[TemplateReport],
-    omitted_state: TemplateState,
-) -> Vec<TemplateState> {
-    let mut states = vec![omitted_state; sorted_tags.len()];
+fn match_tags(sorted_tags: &[TemplateTag], templates: &[TemplateReport]) -> Vec<TemplateState> {
+    let mut states = vec![TemplateState::Missing; sorted_tags.len()];
     for template in templates {
         if let Ok(index) = sorted_tags.binary_search(&template.tag) {
             states[index] = TemplateState::from_flag(template.is_cached);

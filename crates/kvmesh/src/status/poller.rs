@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::grant::PollGrant;
-use super::inventory::{Inventory, MAX_UNPAGED_TEMPLATE_COUNT, TagList};
+use super::inventory::{Inventory, TagList};
 use super::protocol::{MIN_RESPONSE_INTERVAL, ReportDetails, decode_report, request_report};
 use super::report::BoxReport;
 use super::waits::WaitReport;
@@ -46,48 +46,25 @@ pub struct PollResult {
     pub waits: Option<WaitReport>,
     pub inventory: Inventory,
     poll_time: Option<Instant>,
-    /// The request that continues an incomplete poll.
-    next_step: Option<PollStep>,
+    /// Of the page of templates that continues an incomplete poll.
+    next_index: Option<usize>,
     /// Counts the invalidations.
     generation: u64,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-enum PollStep {
-    /// With the page of templates from this index on.
-    Detailed { start_index: usize },
-    /// 0.4.0 reads a grant only from a basic request.
-    Basic,
-}
-
 impl PollResult {
-    /// Stores the answer to `step`, and returns the next step.
+    /// Stores a report with the page of templates from `start_index` on.
     fn apply_report(
         &mut self,
-        step: PollStep,
-        has_grant: bool,
+        start_index: usize,
         tag_list: &TagList,
-        (mut report, details): (BoxReport, Option<ReportDetails>),
-    ) -> Option<PollStep> {
-        let templates = std::mem::take(&mut report.templates);
-        let next_index = match (step, details) {
-            (PollStep::Detailed { start_index }, Some(details)) => {
-                self.waits = details.waits;
-                self.inventory
-                    .apply_page(tag_list, start_index, &details.page)
-            }
-            (PollStep::Detailed { .. }, None) if has_grant && report.is_sharing => {
-                return Some(PollStep::Basic);
-            }
-            _ => {
-                let is_complete = templates.len() < MAX_UNPAGED_TEMPLATE_COUNT;
-                self.inventory = Inventory::from_list(tag_list, &templates, is_complete);
-                self.waits = None;
-                None
-            }
-        };
+        (report, details): (BoxReport, ReportDetails),
+    ) {
+        self.waits = details.waits;
         self.report = Some((report, Instant::now()));
-        next_index.map(|start_index| PollStep::Detailed { start_index })
+        self.next_index = self
+            .inventory
+            .apply_page(tag_list, start_index, &details.page);
     }
 }
 
@@ -113,7 +90,7 @@ impl PollState {
             result.is_current = false;
             result.poll_time = None;
             result.generation += 1;
-            result.next_step = None;
+            result.next_index = None;
         }
     }
 }
@@ -209,7 +186,7 @@ impl Poller {
         let rank_member = |id: NodeId| {
             let is_visible = state.visible_boxes.contains(&id);
             let result = state.results.get(&id);
-            let interval = if result.is_some_and(|result| result.next_step.is_some()) {
+            let interval = if result.is_some_and(|result| result.next_index.is_some()) {
                 MIN_RESPONSE_INTERVAL
             } else if is_visible {
                 visible_interval
@@ -232,31 +209,27 @@ impl Poller {
         let result = state.results.entry(id).or_default();
         result.poll_time = Some(Instant::now());
         let generation = result.generation;
-        let step = (result.next_step.take()).unwrap_or(PollStep::Detailed { start_index: 0 });
-        let query = match step {
-            PollStep::Detailed { start_index } => Some(state.tag_list.create_query(start_index)),
-            PollStep::Basic => None,
-        };
+        let start_index = result.next_index.take().unwrap_or(0);
+        let query = Some(state.tag_list.create_query(start_index));
         let (poller, grant) = (self.clone(), state.grant.map(|(grant, _)| grant));
         tokio::spawn(async move {
             let response = request_report(&poller.mesh, id, grant, query).await;
             let state = &mut *poller.state.lock();
             let result = state.results.entry(id).or_default();
-            // The result was invalidated meanwhile, so `step` may refer to another tag list.
+            // The result was invalidated meanwhile, so `start_index` may refer to another tag list.
             if result.generation != generation {
                 return;
             }
-            result.next_step = None;
+            result.next_index = None;
             result.outcome = Some(match response.map(|bytes| decode_report(&bytes)) {
                 Some(Some(report)) => {
-                    result.next_step =
-                        result.apply_report(step, grant.is_some(), &state.tag_list, report);
+                    result.apply_report(start_index, &state.tag_list, report);
                     PollOutcome::Answered
                 }
                 Some(None) => PollOutcome::Incompatible,
                 None => PollOutcome::Unreachable,
             });
-            match result.next_step {
+            match result.next_index {
                 // The other box counts its interval from its response.
                 Some(_) => result.poll_time = Some(Instant::now()),
                 None => result.is_current = true,

@@ -13,12 +13,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::grant::{GrantLedger, PollGrant};
-use super::inventory::{MAX_UNPAGED_TEMPLATE_COUNT, PageQuery, TemplatePage};
+use super::inventory::{PageQuery, TemplatePage};
 use super::report::{BoxReport, Reporter};
 use super::waits::WaitReport;
 
-/// 0.4.0 knows only the basic formats. A box answers a request of an unknown version as a basic one
-/// without a grant.
+/// A basic request, which `doctor` sends, gets no templates and no waits. A box answers a request of
+/// an unknown version as a basic one without a grant.
 const BASIC_REQUEST_VERSION: u8 = 2;
 const BASIC_REPORT_VERSION: u8 = 1;
 const DETAILED_REQUEST_VERSION: u8 = 3;
@@ -59,13 +59,10 @@ pub async fn request_report(
 }
 
 /// Returns `None` for an unknown format, or for values that are unfit to be summed and shown.
-pub fn decode_report(bytes: &[u8]) -> Option<(BoxReport, Option<ReportDetails>)> {
-    let (report, details): (BoxReport, Option<ReportDetails>) =
-        match decode_versioned(DETAILED_REPORT_VERSION, bytes) {
-            Ok((report, details)) => (report, Some(details)),
-            Err(_) => (decode_versioned(BASIC_REPORT_VERSION, bytes).ok()?, None),
-        };
-    let waits = details.as_ref().and_then(|details| details.waits.as_ref());
+pub fn decode_report(bytes: &[u8]) -> Option<(BoxReport, ReportDetails)> {
+    let (report, details): (BoxReport, ReportDetails) =
+        decode_versioned(DETAILED_REPORT_VERSION, bytes).ok()?;
+    let waits = details.waits.as_ref();
     (report.is_well_formed() && waits.is_none_or(WaitReport::is_well_formed))
         .then_some((report, details))
 }
@@ -113,7 +110,7 @@ fn encode_report(
     query: Option<PageQuery>,
 ) -> Vec<u8> {
     let Some(query) = query else {
-        report.templates.truncate(MAX_UNPAGED_TEMPLATE_COUNT);
+        report.templates.clear();
         return encode_versioned(BASIC_REPORT_VERSION, &report);
     };
     let details = ReportDetails {
@@ -177,7 +174,7 @@ mod tests {
                 Some(waits),
                 Some(TagList::default().create_query(0)),
             );
-            let details = decode_report(&bytes).unwrap().1.unwrap();
+            let details = decode_report(&bytes).unwrap().1;
             assert_eq!(details.waits.is_some(), is_sharing && has_grant);
         }
     }

@@ -1,5 +1,5 @@
 //! Tells the box of an edit each member's context size, also while that member is off. The same
-//! record carries its [`FormerKeys`], because releases up to 0.6.0 forward no further slot.
+//! record carries its [`FormerKeys`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

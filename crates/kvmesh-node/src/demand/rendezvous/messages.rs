@@ -30,10 +30,10 @@ pub enum RequestKind {
     /// A box completed its copy of the template while idle, or evicted part of it.
     Holding { is_holder: bool },
     /// The requester computed the template, and needs the receiver's attestation.
-    /// `lookup_id` is as in a handover. 0.6.0 sends 0 and ignores it.
+    /// `lookup_id` is as in a handover.
     Attest(Box<Attestation>),
     /// The requester was the rendezvous box before an edit of the base or a change of the members.
-    /// It has no lookup, so `lookup_id` holds the seconds since the last use. 0.5.0 sends 0 and ignores it.
+    /// It has no lookup, so `lookup_id` holds the seconds since the last use.
     Handover { use_count: f32 },
     /// The requester's resident stopped sharing the text.
     Withdraw,
