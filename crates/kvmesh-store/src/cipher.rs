@@ -10,8 +10,6 @@ use kvmesh_platform::{Disk, HeaderOrder, Platform, StateFile};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
-use crate::migration::ignore_missing_file;
-
 /// Relative to the data directory.
 pub const KEY_DIRECTORY: &str = "keys";
 /// An encrypted file is this, the nonce, the ciphertext and its tag.
@@ -35,6 +33,13 @@ const RENAMED_KEY_FILE: StateFile = StateFile {
 pub struct Cipher {
     key: [u8; 32],
     salt: [u8; 32],
+}
+
+pub(crate) fn ignore_missing_file(result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
 }
 
 impl Cipher {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use kvmesh_platform::Disk;
 
 use crate::format::BLOCK_DIRECTORY;
-use crate::store::StoreState;
+use crate::state::StoreState;
 
 /// Exceeds the records of a large mesh, including their revisions.
 const MAX_RESERVE_BYTES: u64 = 128 << 20;

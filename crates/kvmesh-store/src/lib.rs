@@ -16,15 +16,19 @@
 //! | Unusable disk | The box computes every prompt |
 
 mod cipher;
+mod entries;
 pub mod format;
 mod free_space;
 mod index;
 mod legacy;
 mod migration;
 mod recovery;
+mod retry_queue;
+mod state;
 mod store;
 mod suspension;
 mod verification;
+mod verification_queue;
 
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::key::BlockId;

@@ -13,19 +13,12 @@ use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::key::BlockId;
 use kvmesh_platform::{Disk, ReadPriority, TEMPORARY_SUFFIX, commit_file};
 
-use crate::cipher::ENCRYPTED_MAGIC;
+use crate::cipher::{ENCRYPTED_MAGIC, ignore_missing_file};
 use crate::format::{BLOCK_DIRECTORY, decode_block_file, encode_block_file};
-use crate::store::{ReadError, StoreState};
+use crate::state::{ReadError, StoreState};
 
 /// Of the encrypted copy of a file that is being overwritten.
 pub(crate) const COPY_SUFFIX: &str = ".encrypted";
-
-pub(crate) fn ignore_missing_file(result: io::Result<()>) -> io::Result<()> {
-    match result {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        result => result,
-    }
-}
 
 impl StoreState {
     /// Returns the private block `id`, whose file has the unencrypted `content`, and encrypts it.

@@ -5,15 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join;
-use kvmesh_core::key::{BlockId, BlockKey, Scope};
+use kvmesh_core::key::Scope;
 use kvmesh_platform::{Disk, FileEntry, TEMPORARY_SUFFIX, retry_until_success};
 use tokio::time::sleep;
 
 use crate::StoredBlock;
+use crate::entries::{parse_block_id, remove_stale_file};
 use crate::format::{BLOCK_DIRECTORY, FileName};
 use crate::free_space::follow_free_space;
 use crate::migration::COPY_SUFFIX;
-use crate::store::StoreState;
+use crate::state::StoreState;
 
 /// Leaves a failing disk time to recover.
 const SWEEP_DELAY: Duration = Duration::from_secs(600);
@@ -68,7 +69,7 @@ async fn index_files(store: &Arc<StoreState>, files: Vec<FileEntry>) {
         // After an error, each read of a private block tries again.
         let _ = store.get_cipher().await;
     }
-    store.verifier.enqueue_blocks(kept_ids);
+    store.verification_queue.enqueue_blocks(kept_ids);
     (store.platform).spawn(finish_recovery(store.clone(), stale_files));
 }
 
@@ -76,7 +77,7 @@ async fn index_files(store: &Arc<StoreState>, files: Vec<FileEntry>) {
 async fn finish_recovery(store: Arc<StoreState>, stale_files: Vec<StaleFile>) {
     join(
         remove_stale_files(&store, stale_files),
-        store.verifier.verify_blocks(&store),
+        store.verification_queue.verify_blocks(&store),
     )
     .await;
     store.recovery_finished.cancel();
@@ -146,35 +147,4 @@ pub(crate) async fn retry_deletions(store: &Arc<StoreState>) {
             return;
         }
     }
-}
-
-/// `path` is a block's file, its copy, or the temporary file of either.
-fn parse_block_id(path: &str) -> Option<BlockId> {
-    let name = path[BLOCK_DIRECTORY.len() + 1..].trim_end_matches(TEMPORARY_SUFFIX);
-    Some(FileName::parse(name.trim_end_matches(COPY_SUFFIX))?.id)
-}
-
-/// Removes `path` unless an indexed block needs it, as it does after a new save.
-pub(crate) async fn remove_stale_file(store: Arc<StoreState>, path: String, size_bytes: u64) {
-    let id = parse_block_id(&path);
-    let key = id.map_or_else(BlockKey::default, |id| id.key);
-    let _guard = store.lock_file(&key).await;
-    if let Some(entry) = store.get_entry(&key) {
-        let block_path = store.get_path(entry.block.id);
-        match path.strip_prefix(&block_path) {
-            Some("") => return,
-            Some(COPY_SUFFIX) if store.may_be_plaintext(&block_path) => {
-                return store.sweep_request.notify_one();
-            }
-            _ => {}
-        }
-    }
-    if id.is_some_and(|id| id.scope == Scope::Private) && store.may_be_plaintext(&path) {
-        if let Err(error) = store.overwrite_plaintext(&path).await {
-            tracing::warn!(%error, "cannot overwrite a private block file");
-            return store.record_failed_deletion(&path, size_bytes);
-        }
-        store.remove_file(&format!("{path}{COPY_SUFFIX}"), 0).await;
-    }
-    store.remove_file(&path, size_bytes).await;
 }

@@ -1,18 +1,16 @@
 //! Verifies the files that a restart found, at the disk's speed, and announces them in batches.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_core::key::{BlockId, BlockKey, Scope};
-use kvmesh_platform::{Deferral, ReadPriority};
-use parking_lot::Mutex;
+use kvmesh_core::key::Scope;
+use kvmesh_platform::ReadPriority;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::index::Entry;
-use crate::store::StoreState;
+use crate::state::StoreState;
+use crate::verification_queue::VerificationQueue;
 
 /// The first batch precedes a box's first summary, which waits 3 s for it.
 const FIRST_BATCH_DELAY: Duration = Duration::from_millis(2500);
@@ -33,46 +31,7 @@ const FOREGROUND_IDLE_TIME: Duration = Duration::from_millis(100);
 /// Keeps a foreground read that hangs from stopping verification.
 const FOREGROUND_READ_TIMEOUT: Duration = Duration::from_secs(3);
 
-#[derive(Default)]
-pub(crate) struct Verifier {
-    /// The blocks that remain, shared ones first.
-    queue: Mutex<VecDeque<(Scope, BlockKey)>>,
-    /// Verified, and not yet announced.
-    batch: Mutex<Vec<Entry>>,
-    foreground_read_count: watch::Sender<usize>,
-    deferral_count: watch::Sender<usize>,
-}
-
-impl Verifier {
-    pub fn enqueue_blocks(&self, ids: Vec<BlockId>) {
-        self.queue
-            .lock()
-            .extend(ids.iter().map(|id| (id.scope, id.key)));
-        self.prioritize_blocks(&[]);
-    }
-
-    /// Blocks that are not in `keys` follow those that are, in their previous order.
-    pub fn prioritize_blocks(&self, keys: &[BlockKey]) {
-        let ranks: BTreeMap<_, _> = keys.iter().zip(0..).collect();
-        (self.queue.lock().make_contiguous()).sort_by_cached_key(|(scope, key)| {
-            let rank = ranks.get(key).copied().unwrap_or(usize::MAX);
-            (*scope == Scope::Private, rank)
-        });
-    }
-
-    pub fn postpone_blocks(&self, is_postponed: impl Fn(&BlockKey) -> bool) {
-        (self.queue.lock().make_contiguous())
-            .sort_by_cached_key(|(scope, key)| (*scope == Scope::Private, is_postponed(key)));
-    }
-
-    pub fn defer_for_read(&self) -> Deferral {
-        Deferral::new(&self.foreground_read_count)
-    }
-
-    pub fn defer_for_prompt(&self) -> Deferral {
-        Deferral::new(&self.deferral_count)
-    }
-
+impl VerificationQueue {
     /// Returns once every queued block is announced, suspended or removed.
     pub async fn verify_blocks(&self, store: &Arc<StoreState>) {
         tokio::select! {
