@@ -257,6 +257,7 @@ pub struct Answer {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct StatedTemplate {
     pub template_version: Option<u64>,
+    pub is_template_current: Option<bool>,
 }
 
 /// A running set of enrolled nodes behind the link model. Times are `tokio::time`'s, which is

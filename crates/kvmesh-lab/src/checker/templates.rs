@@ -1,15 +1,19 @@
 //! The promises of operator changes: an answer used a version of its template that was allowed.
 
-use std::ops::Range;
-
 use super::Run;
 use super::prompts::{describe_prompt, get_wait_end_s, group_prompts_by_node};
 use crate::evidence::{PromptEvidence, PromptOutcome, TemplateVersion};
 
 /// A connected box has every confirmed change within this time.
 const MAX_PROPAGATION_S: f64 = 60.0;
-/// A request waits at most this long for its box to catch up.
+/// A request waits at most this long, for a text or from the start of its box.
 const MAX_TEMPLATE_WAIT_S: f64 = 60.0;
+/// For one quorum read, after an outage that the box noticed.
+const MAX_OUTAGE_WAIT_S: f64 = 2.0;
+/// A box notices an outage within this time.
+const MAX_UNNOTICED_OUTAGE_S: f64 = 60.0;
+/// A simulated box notices a pause only by its receiver's timer, which allows 8 s.
+const MAX_UNNOTICED_PAUSE_S: f64 = 10.0;
 /// A box waits for the text of an announced edit until no peer has offered it for this long.
 const MAX_PENDING_EDIT_S: f64 = 240.0;
 
@@ -43,6 +47,13 @@ fn check_version(
     let stated_version = run.evidence.get_stated_version(prompt);
     if stated_version.is_none_or(|version| version.submitted_s > get_wait_end_s(prompt)) {
         return Some("which had not been published".into());
+    }
+    match prompt.template.is_template_current {
+        None => return Some("but no is_template_current".into()),
+        Some(true) if is_cut_off(run, prompt) => {
+            return Some("and is_template_current, although its node could reach no other".into());
+        }
+        Some(_) => {}
     }
     let number = prompt.template.template_version? as usize;
     let later_versions = &get_versions(run, prompt)[number..];
@@ -83,39 +94,76 @@ fn get_versions<'a>(run: &'a Run, prompt: &PromptEvidence) -> &'a [TemplateVersi
 /// Whether the node had to have `version` when it inserted the template of `prompt`.
 fn is_required(run: &Run, prompt: &PromptEvidence, version: &TemplateVersion) -> bool {
     let publisher = run.settings.get_publisher(version.node, prompt.node);
-    let list_connections = |period: Range<f64>| {
-        run.timeline
-            .subtract_outages([prompt.node, publisher], vec![period])
-    };
-    let had_time = list_connections(version.confirmed_s..prompt.sent_s)
+    let connections = run.timeline.subtract_outages(
+        [prompt.node, publisher],
+        [version.confirmed_s..prompt.sent_s].into(),
+    );
+    let had_time = connections
         .iter()
         .any(|period| period.end - period.start > MAX_PROPAGATION_S);
-    let had_to_catch_up = run.timeline.get_stops(prompt.node).iter().any(|stop| {
-        let period = stop.end..get_wait_end_s(prompt);
-        (version.confirmed_s..=prompt.sent_s).contains(&stop.end)
-            && list_connections(period.clone()) == [period]
-    });
-    version.confirmed_s <= prompt.sent_s && (had_time || had_to_catch_up)
+    // A read that began after the confirmation meets the write's quorum.
+    let has_read_quorum = prompt.template.is_template_current == Some(true)
+        && list_return_times_s(run, prompt.node, MAX_UNNOTICED_PAUSE_S)
+            .any(|time_s| (version.confirmed_s..=prompt.sent_s).contains(&time_s));
+    had_time || has_read_quorum
+}
+
+/// When `node` was started, or resumed from a pause of over `min_pause_s`.
+fn list_return_times_s(run: &Run, node: usize, min_pause_s: f64) -> impl Iterator<Item = f64> {
+    let pauses = run
+        .timeline
+        .get_pauses(node)
+        .iter()
+        .filter(move |pause| pause.end - pause.start > min_pause_s);
+    run.timeline
+        .get_stops(node)
+        .iter()
+        .chain(pauses)
+        .map(|period| period.end)
+}
+
+/// Whether the node of `prompt` could reach no other member since its start, or for long enough to notice.
+fn is_cut_off(run: &Run, prompt: &PromptEvidence) -> bool {
+    let start_s = list_return_times_s(run, prompt.node, MAX_UNNOTICED_PAUSE_S)
+        .filter(|time_s| *time_s <= prompt.sent_s)
+        .fold(prompt.sent_s - MAX_UNNOTICED_OUTAGE_S, f64::max);
+    let is_unreachable = |other: usize| {
+        let period = start_s..get_wait_end_s(prompt);
+        run.timeline
+            .subtract_outages([prompt.node, other], vec![period])
+            .is_empty()
+    };
+    let members = run.settings.get_mesh_nodes(prompt.node);
+    members.len() > 1
+        && members
+            .filter(|other| *other != prompt.node)
+            .all(is_unreachable)
 }
 
 /// Until when the first token of `prompt` may wait for a current template. Without a recent fault
 /// or edit, that is the time at which the prompt was sent.
 pub(super) fn get_template_wait_end_s(run: &Run, prompt: &PromptEvidence) -> f64 {
     let versions = get_versions(run, prompt);
-    let end_s = get_wait_end_s(prompt);
-    let has_cause = || {
-        let is_pending = |version: &TemplateVersion| {
-            version.submitted_s <= end_s
-                && prompt.sent_s <= version.confirmed_s + MAX_PENDING_EDIT_S
-        };
-        let period = prompt.sent_s - MAX_TEMPLATE_WAIT_S..end_s;
-        versions.iter().any(is_pending)
-            || run.timeline.was_down(prompt.node, &period)
-            || run.timeline.was_separated(prompt.node, &period)
-    };
-    if !versions.is_empty() && has_cause() {
-        end_s.min(prompt.sent_s + MAX_TEMPLATE_WAIT_S)
-    } else {
-        prompt.sent_s
+    if versions.is_empty() {
+        return prompt.sent_s;
     }
+    let end_s = get_wait_end_s(prompt);
+    let is_pending = |version: &TemplateVersion| {
+        version.submitted_s <= end_s && prompt.sent_s <= version.confirmed_s + MAX_PENDING_EDIT_S
+    };
+    let max_wait_s = if versions.iter().any(is_pending) {
+        MAX_TEMPLATE_WAIT_S
+    } else if run.timeline.was_separated(
+        prompt.node,
+        &(prompt.sent_s - MAX_UNNOTICED_OUTAGE_S..end_s),
+    ) {
+        MAX_OUTAGE_WAIT_S
+    } else {
+        0.0
+    };
+    list_return_times_s(run, prompt.node, 0.0)
+        .filter(|time_s| *time_s <= prompt.sent_s)
+        .map(|time_s| time_s + MAX_TEMPLATE_WAIT_S)
+        .fold(prompt.sent_s + max_wait_s, f64::max)
+        .min(end_s)
 }

@@ -138,6 +138,11 @@ impl Timeline {
         &self.nodes[node].stopped
     }
 
+    /// The periods from a pause of `node` to its resumption or stop.
+    pub fn get_pauses(&self, node: usize) -> &[Range<f64>] {
+        &self.nodes[node].paused
+    }
+
     /// When a wipe or another model invalidated the blocks of `node`.
     pub fn get_reset_times_s(&self, node: usize) -> &[f64] {
         &self.nodes[node].reset_times_s

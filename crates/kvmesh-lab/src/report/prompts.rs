@@ -13,6 +13,8 @@ pub struct PromptTotals {
     pub answered_count: usize,
     pub node_down_count: usize,
     pub failed_count: usize,
+    /// The answers whose node said that its template may be outdated.
+    pub not_current_count: usize,
     pub ttft_s: Option<Percentiles>,
     #[serde(flatten)]
     pub sources: TokenSources,
@@ -64,6 +66,7 @@ pub(super) fn format_prompt(prompt: &PromptEvidence) -> Value {
     if let Some(name) = &prompt.request.template_name {
         row["template"] = name.as_str().into();
         row["template_version"] = prompt.template.template_version.into();
+        row["is_template_current"] = prompt.template.is_template_current.into();
     }
     if let PromptOutcome::Failed { cause } = &prompt.outcome {
         row["cause"] = cause.as_str().into();
@@ -112,6 +115,9 @@ fn sum_prompts(prompts: &[&PromptEvidence]) -> PromptTotals {
         ..PromptTotals::default()
     };
     for prompt in prompts {
+        let is_not_current = prompt.request.template_name.is_some()
+            && prompt.template.is_template_current == Some(false);
+        totals.not_current_count += usize::from(is_not_current);
         match &prompt.outcome {
             PromptOutcome::Answered { sources, .. } => totals.sources += *sources,
             PromptOutcome::NodeDown => totals.node_down_count += 1,

@@ -63,6 +63,7 @@ pub async fn send_chat_request(
             sources,
             template: StatedTemplate {
                 template_version: model.template_version,
+                is_template_current: model.is_template_current,
             },
         })
     };

@@ -266,6 +266,8 @@ fn prompts_select_confirmed_templates_and_are_compared_with_the_stated_version()
         .lines()
         .map(|line| serde_json::from_str::<Value>(line).unwrap()["template_version"].as_u64())
         .collect();
+    let report = read_json(&directory.path().join("report.json"));
+    assert_eq!(report["prompts"]["all"]["not_current_count"], 1);
     // Before the edit, during it, after it, with the replaced text, cut off, and reconnected.
     assert_eq!(versions, [Some(1), None, Some(2), None, Some(1), Some(2)]);
 }

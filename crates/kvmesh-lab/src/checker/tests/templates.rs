@@ -18,6 +18,7 @@ fn create_fixture(edit_s: f64, stated_version: Option<u64>) -> Fixture {
     let prompt = &mut fixture.evidence.prompts[0];
     prompt.request.template_name = Some("house".into());
     prompt.template.template_version = stated_version;
+    prompt.template.is_template_current = Some(true);
     fixture
 }
 
@@ -39,11 +40,47 @@ fn a_replaced_version_is_allowed_for_a_minute_of_connection() {
 }
 
 #[test]
-fn a_restarted_node_must_have_the_edits_from_before_its_start() {
+fn a_restarted_node_that_is_current_has_the_edits_from_before_its_start() {
     for (edit_s, expected) in [(80.0, &[WrongAnswer][..]), (95.0, &[])] {
         let mut fixture = create_fixture(edit_s, Some(1));
         fixture.add_fault(70.0, FaultAction::Kill, &[REQUESTER]);
         fixture.add_fault(90.0, FaultAction::Start, &[REQUESTER]);
+        fixture.assert_violations(expected);
+        // The quorum has the edit, whether or not the publisher is reachable.
+        fixture.add_fault(
+            90.0,
+            FaultAction::Link(LinkFault::Partition),
+            &[5, REQUESTER],
+        );
+        fixture.assert_violations(expected);
+        fixture.evidence.prompts[0].template.is_template_current = Some(false);
+        fixture.assert_violations(&[]);
+    }
+}
+
+#[test]
+fn a_resumed_node_that_is_current_has_the_edits_of_its_pause() {
+    let mut fixture = create_fixture(80.0, Some(1));
+    fixture.add_fault(70.0, FaultAction::Pause, &[REQUESTER]);
+    fixture.add_fault(90.0, FaultAction::Resume, &[REQUESTER]);
+    fixture.assert_violations(&[WrongAnswer]);
+}
+
+#[test]
+fn a_node_that_is_cut_off_must_say_that_it_is_not_current() {
+    for (partition_s, is_current, expected) in [
+        (39.5, Some(true), &[WrongAnswer][..]),
+        (39.5, Some(false), &[]),
+        (41.0, Some(true), &[]),
+        (41.0, None, &[WrongAnswer]),
+    ] {
+        let mut fixture = create_fixture(-900.0, Some(2));
+        fixture.evidence.prompts[0].template.is_template_current = is_current;
+        fixture.add_fault(
+            partition_s,
+            FaultAction::Link(LinkFault::Partition),
+            &[REQUESTER],
+        );
         fixture.assert_violations(expected);
     }
 }
@@ -65,8 +102,8 @@ fn a_running_node_never_returns_to_an_earlier_version() {
 #[test]
 fn only_a_recent_start_excuses_a_wait_for_the_template() {
     for (start_s, ttft_s, expected) in [
-        (90.0, 60.0, &[][..]),
-        (90.0, 80.0, &[Unanswered]),
+        (90.0, 50.0, &[][..]),
+        (90.0, 62.0, &[Unanswered]),
         (5.0, 60.0, &[Unanswered]),
     ] {
         let mut fixture = create_fixture(-900.0, Some(2));
