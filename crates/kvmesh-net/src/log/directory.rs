@@ -48,5 +48,8 @@ pub(crate) trait MemberDirectory: Send + Sync {
     /// written at once.
     fn request_membership_save(&self, id: &NodeId) -> bool;
 
+    /// Starts to write the records that are otherwise saved lazily, such as new members.
+    fn start_record_save(&self);
+
     fn receive_records(&self, peer: NodeId, encoded: &[u8]);
 }

@@ -216,6 +216,12 @@ impl Log {
             .lock_replica()
             .insert_entries(source, entries, blobs, &topology);
         let is_added = |result: &Result<_, _>| matches!(result, Ok(Insertion::Added { .. }));
+        // After a power cut, a box must still list the members on which it has confirmed a change.
+        let mut pairs = std::iter::zip(entries, &results);
+        if pairs.any(|(entry, result)| is_added(result) && entry.body().key.get_author().is_none())
+        {
+            self.directory().start_record_save();
+        }
         if !blobs.is_empty() || results.iter().any(is_added) {
             self.notify_change();
         }

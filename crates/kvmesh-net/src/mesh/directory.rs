@@ -193,6 +193,12 @@ impl MemberDirectory for Mutex<State> {
         !is_unsaved
     }
 
+    fn start_record_save(&self) {
+        let mut state = self.lock();
+        advance_deadline(&mut state.save_deadline, Instant::now());
+        state.driver_wakeup.notify_one();
+    }
+
     fn receive_records(&self, peer: NodeId, encoded: &[u8]) {
         self.lock().receive_records(peer, encoded);
     }
