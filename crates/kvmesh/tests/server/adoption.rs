@@ -1,9 +1,12 @@
 //! Template adoption in the building view, with a large library.
 
+use futures::executor::block_on;
+use kvmesh_log::Change;
 use kvmesh_log::templates::TemplateEdit;
+use kvmesh_net::operator::fetch_snapshot;
 use serde_json::Value;
 
-use crate::harness::{TestBox, wait_until};
+use crate::harness::{TestBox, create_operator, wait_until};
 
 const TEMPLATE_COUNT: usize = 140;
 
@@ -13,12 +16,15 @@ fn create_name(index: usize) -> String {
 
 fn start_box_with_library() -> TestBox {
     let test_box = TestBox::start_member("1A", None);
+    let snapshot = block_on(fetch_snapshot(&test_box)).unwrap();
+    let (operator, mut library) = (create_operator(), Change::default());
     for name in (0..TEMPLATE_COUNT).map(create_name) {
         let edit = TemplateEdit::Publish(format!("{name} has these few rules").into());
-        test_box
-            .submit_change(&test_box.sign_edit(&name, edit).0, None)
-            .unwrap();
+        let change = operator.sign_edit(&snapshot, &name, edit).unwrap();
+        library.entries.extend(change.entries);
+        library.blobs.extend(change.blobs);
     }
+    test_box.submit_change(&library, None).unwrap();
     test_box
 }
 

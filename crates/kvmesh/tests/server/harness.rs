@@ -202,7 +202,13 @@ impl TestBox {
             .spawn()
             .unwrap();
         let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
-        assert!(lines.any(|line| line.unwrap().contains(message)));
+        let mut output = String::new();
+        while !output.contains(message) {
+            let line = lines
+                .next()
+                .unwrap_or_else(|| panic!("no {message:?} in {output:?}"));
+            output += &format!("{}\n", line.unwrap());
+        }
         process.kill().unwrap();
         assert!(!process.wait().unwrap().success());
     }
