@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use arbitrary::{Result, Unstructured};
 use kvmesh_core::codec::encode;
-use kvmesh_core::identity::NodeId;
+use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_log::legacy::derive_entries;
+use kvmesh_log::legacy::names::{decode_body, encode_body};
+use kvmesh_log::names::NamedTemplate;
 use kvmesh_log::templates::{EditRequest, TemplateEdit, TemplateHistory, sign_edit};
 use kvmesh_log::{Entry, EntryBody, Key, NameHash, Register, TextBlob, Value};
 use kvmesh_records::{Header, Record, RecordKey, Topic, Urgency, derive_slot};
@@ -25,6 +27,7 @@ pub fn check_log_entries(input: &[u8]) {
         assert_eq!(entry.encoded(), input);
         let _ = entry.decode_text(&operator_key, input);
     }
+    check_name_entries(input);
 
     let (mut input, mut entries) = (Unstructured::new(input), Vec::new());
     while !input.is_empty()
@@ -50,6 +53,48 @@ pub fn check_log_entries(input: &[u8]) {
     let history = TemplateHistory::new(&register, name);
     assert_eq!(history.current.text, edit.change.entries.first());
     assert!(history.current.staged_text.is_none() && !history.has_conflict());
+}
+
+/// Reads `input` as a named text. Then reads it as the entries that a dishonest member signs.
+fn check_name_entries(mut input: &[u8]) {
+    let operator_key = create_operator().public_key();
+    let _ = NamedTemplate::decode_blob(&operator_key, input);
+    if let Some(template) = decode_body(input) {
+        assert_eq!(encode_body(&template), input);
+    }
+    let key_pair = KeyPair::from_seed([1; 32]);
+    let author = key_pair.public_key();
+    let mut entries: Vec<Arc<Entry>> = Vec::new();
+    while entries.len() < 2 * MAX_ENTRY_COUNT
+        && let Ok(((name_index, version, value), rest)) = postcard::take_from_bytes(input)
+    {
+        input = rest;
+        let name = NameHash([name_index; 16]);
+        let parent = entries.get(usize::from(name_index >> 2));
+        let body = EntryBody {
+            key: match value {
+                Value::NameCheckpoint(_) => Key::NameCheckpoint(author),
+                _ => Key::Name { author, name },
+            },
+            value,
+            version,
+            supersedes: Vec::from_iter(parent.map(|parent| parent.id())),
+            issued_unix_ms: version,
+            nonce: name.0,
+        };
+        entries.extend(Entry::sign(&operator_key, &key_pair, body));
+    }
+    let mut left: Register = entries.iter().cloned().collect();
+    let mut right: Register = entries.iter().rev().cloned().collect();
+    // Each exchange settles at least the highest entry in which the two differ.
+    for _ in 0..entries.len() {
+        if left.digest() != right.digest() {
+            left.extend(right.iter().cloned());
+            right.extend(left.iter().cloned());
+        }
+    }
+    assert_eq!(left.digest(), right.digest());
+    left.list_required_blobs();
 }
 
 /// Returns a signed entry that supersedes some of `earlier`, or the entries of an old record.

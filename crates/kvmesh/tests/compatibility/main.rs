@@ -282,6 +282,23 @@ fn check_operator_files(fixture_directory: &Path) {
 }
 
 #[test]
+fn name_of_an_earlier_release_is_listed_with_the_digest_of_its_text() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR"));
+    let mut building = Building::copy_fixture(&root.join("tests/compatibility/0.7.0"));
+    building.start_box("flat");
+    let templates = building.run_command("flat", &["template", "list", "--named"]);
+    let mut names = templates
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|template| template["name"].as_str().unwrap());
+    let name = names.find(|name| name.starts_with("chores:")).unwrap();
+    let words = Vec::from_iter((1..=20).map(|index| format!("chore{index}")));
+    let digest = kvmesh_core::digest::Digest::compute(words.join(" ").as_bytes());
+    assert_eq!(name, format!("chores:{}", &digest.to_string()[..32]));
+}
+
+#[test]
 fn every_file_loads_without_a_warning() {
     for fixture_directory in list_fixture_directories() {
         check_loading(&fixture_directory);

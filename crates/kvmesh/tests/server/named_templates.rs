@@ -1,6 +1,10 @@
 //! The commands and routes of residents' named templates.
 
+use std::time::UNIX_EPOCH;
+
+use futures::executor::block_on;
 use kvmesh_core::key::Scope;
+use kvmesh_net::operator::fetch_snapshot;
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -163,5 +167,106 @@ fn invalid_or_unauthorized_naming_is_refused() {
     assert_eq!(
         test_box.run_json_command(&["template", "list", "--named"]),
         json!([])
+    );
+}
+
+/// Returns an office box, and `resident_count` other boxes with the labels "1A", "1B" and so on.
+fn start_building(resident_count: usize) -> (TestBox, Vec<TestBox>) {
+    let office = TestBox::start_member("office", None);
+    let labels = ('A'..)
+        .take(resident_count)
+        .map(|letter| format!("1{letter}"));
+    let residents =
+        Vec::from_iter(labels.map(|label| TestBox::start_member(&label, Some(&office))));
+    for test_box in residents.iter().chain([&office]) {
+        test_box.wait_for_members(1 + resident_count);
+    }
+    (office, residents)
+}
+
+#[test]
+fn revocation_lists_the_names_of_its_box_and_keeps_them_until_the_operator_removes_them() {
+    let (office, mut residents) = start_building(3);
+    let mut author = residents.remove(0);
+    let text = create_text("recipe", 300);
+    let [name, other_name] = [&*text, "Bake."].map(|text| name_text(&author, text));
+    author.stop_process(Signal::KILL);
+    let key_option = office.write_operator_key();
+    // Without a terminal, the command stops at its question.
+    office.assert_failure(&["revoke", "1A", &key_option], &name);
+    let result = office.run_json_command(&["revoke", "1A", "--yes", &key_option]);
+    assert_eq!(result["kept_names"], json!([name, other_name]));
+
+    let neighbor = &mut residents[0];
+    neighbor.stop_process(Signal::KILL);
+    neighbor.start_process();
+    neighbor.wait_for_members(3);
+    let mut request = create_chat_request("Be brief.", "question");
+    request["model"] = json!(name);
+    assert_eq!(
+        neighbor.post_json(CHAT_PATH, &request).parse_json()["choices"][0]["message"]["content"],
+        neighbor.compute_expected_answer(&format!("{text}\nBe brief."), "question")
+    );
+    neighbor.wait_for_attestations("1B", 1);
+    let (table, _) = office.run_text_command(&["template", "list"]);
+    assert!(table.contains("named by the revoked box"), "{table}");
+
+    let id = result["id"].as_str().unwrap();
+    office.run_json_command(&["template", "remove", &other_name, "--yes", &key_option]);
+    let result = office.run_json_command(&["revoke", id, "--yes", &key_option]);
+    assert_eq!(result["kept_names"], json!([name]));
+    wait_for_entries(neighbor, 1);
+    let result = office.run_json_command(&["revoke", id, "--remove-names", "--yes", &key_option]);
+    assert_eq!(result["removed_names"], json!([name]));
+    wait_for_entries(neighbor, 0);
+    assert_eq!(neighbor.post_json(CHAT_PATH, &request).status, 404);
+}
+
+#[test]
+fn closure_keeps_the_names_of_the_boxes_that_it_expels_unless_it_removes_them() {
+    for (field, options) in [
+        ("kept_names", &[][..]),
+        ("removed_names", &["--remove-names"]),
+    ] {
+        let (office, residents) = start_building(3);
+        let name = name_text(&residents[0], "Cook.");
+        let members = office.run_json_command(&["members"]);
+        let invitation = members[0]["invitation"].as_str().unwrap();
+        let keep_path = office.write_file("keep.txt", "office\n1B\n1C\n");
+        let key_option = office.write_operator_key();
+        let arguments = [
+            "invite",
+            "--close",
+            invitation,
+            "--keep",
+            &keep_path,
+            "--yes",
+            &key_option,
+        ];
+        let result = office.run_json_command(&[&arguments, options].concat());
+        assert_eq!(result[field], json!([name]));
+        residents[1].wait_for_members(3);
+        wait_for_entries(&residents[1], usize::from(options.is_empty()));
+    }
+}
+
+#[test]
+fn commands_carry_their_clients_time_or_zero() {
+    let test_box = TestBox::start_member("1A", None);
+    let start_time_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    let name = name_text(&test_box, "Cook.");
+    test_box.run_json_command(&["template", "withdraw", &name]);
+    for request in [
+        json!({"title": "a", "text": "text"}),
+        json!({"title": "b", "text": "text", "issued_unix_ms": 7}),
+    ] {
+        assert_eq!(test_box.post_json(NAMING_PATH, &request).status, 200);
+    }
+    let register = block_on(fetch_snapshot(&test_box)).unwrap().register;
+    let mut times = Vec::from_iter(register.iter().map(|entry| entry.body().issued_unix_ms));
+    times.sort_unstable();
+    assert!(
+        matches!(times[..], [0, 7, naming_ms, _] if naming_ms >= start_time_ms),
+        "{times:?}"
     );
 }
