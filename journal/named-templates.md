@@ -23,6 +23,8 @@ would change its text. The page also never preselects a named template, as it do
 
 ## The record
 
+The rest of this file describes 0.5.0 to 0.7.0. Names are now [entries of the register](names-on-the-register.md).
+
 | Option | Outcome |
 | --- | --- |
 | A new topic | By reading 0.4.0: an undecodable record ends its batch, and is downloaded again at every sync |

@@ -18,7 +18,6 @@ from bench.harness.lab_mesh import MODEL_PATH
 CASE_DIRECTORY = Path(__file__).parent / "known_issues"
 # These have `should_panic`, and run with the other Rust tests.
 RUST_TESTS = {
-    "L40": "known_issue_repeated_naming_on_a_backup_outlasts_a_restart_and_an_unseen_withdrawal",
     "W25": "colluding_origin_and_verifier_change_no_answer",
     "W63": "known_issue_mantissa_may_exceed_the_bounds_of_its_number",
     "S3": "known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box",

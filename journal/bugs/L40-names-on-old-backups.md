@@ -1,6 +1,12 @@
-# L40: A restored card can still lose or revive one of its box's names
+# L40: A restored card could lose or revive one of its box's names
 
-**Partly fixed.** A model found these by reading its fixes of [L10](L10-withdrawal-deletes-other-name.md), [L31](L31-names-after-key-replacement.md) and [L37](L37-name-on-blank-card.md).
+**Fixed** by [names on the register](../names-on-the-register.md). The proof below needs its two histories to leave equal records, and no clock. Now every command is a new entry that lists those it has seen,
+and has its client's time. A box has no clock, but the browser or the command line that issues the command has one. A checkpoint replaces the tags that expired after 16 namings.
+The two expected failures pass, as do the six histories of `last_command_wins_in_each_history_of_the_journal`. The fixed quorum of names, the replay and the pending names are deleted.
+
+## The partial fix of 0.7.0
+
+A model found these by reading its fixes of [L10](L10-withdrawal-deletes-other-name.md), [L31](L31-names-after-key-replacement.md) and [L37](L37-name-on-blank-card.md).
 
 **Cause.** Any three running boxes were a quorum, so a restored card could sign without its box's later records. One side then superseded the other if:
 
@@ -25,7 +31,7 @@ A model then found that this also kept a text private that had been named again,
 - Applying a withdrawal without the majority, and reporting it as unconfirmed. In the test it undid a later confirmed naming.
 - The fixed quorum for a name from a former key. Two boxes that enrolled twice left enough dead IDs to keep it from returning.
 
-## What remains
+## What remained in 0.7.0
 
 **The shared peer has lost the records too,** or the backup lists other lowest IDs. The name is lost if the box also restarts before the other holders return
 (`known_issue_repeated_naming_on_a_backup_outlasts_a_restart_and_an_unseen_withdrawal`), and a withdrawal likewise.

@@ -1,0 +1,22 @@
+# L52: Revoking a dead box deleted the names that its neighbors used
+
+**Found** by a model that tested 0.7.0, with `freshness/revocation_deletes_names`. The neighbors got a 404, and `revoke` mentioned no name.
+
+**Cause.** A revocation deleted every record of its box.
+
+**Fix.** `revoke` and `invite --close --keep` list the names of each box that leaves, and sign the IDs of those that stay. `--remove-names` signs an empty list, then or later.
+
+| Option | Outcome |
+| --- | --- |
+| Only warn | The operator must choose between a stolen box's access and the neighbors' applications |
+| Keep every name of a revoked box | It can sign further ones, and have any box that missed the revocation pass them on |
+| The operator signs each text anew | A second copy of each text on every box |
+| **A list of entry IDs** | 16 bytes per name. The revocation keeps its format |
+
+The list and the revocation travel separately, so a box [parks](../names-on-the-register.md#boxes-that-are-not-members) the names until it has both. A revocation of 0.7.0 or earlier has no list, and its names stay ended.
+A withdrawal of a listed name still counts, because the operator may not have seen it. The revoked box gains nothing by that: it could withdraw its names before.
+
+**Tests.** `revocation_lists_the_names_of_its_box_and_keeps_them_until_the_operator_removes_them`, `closure_keeps_the_names_of_the_boxes_that_it_expels_unless_it_removes_them`,
+`removal_is_permanent_and_a_revocation_keeps_only_the_names_that_it_lists` and `kvmesh-log/src/names/tests/revocations.rs`.
+
+**Limit.** A revocation by ID needs no read quorum. Without one, it warns, and keeps only the names that the operator's box has.
