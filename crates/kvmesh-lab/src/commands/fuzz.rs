@@ -18,6 +18,7 @@ use crate::files::{create_directory, read_text_file};
 use crate::fuzz::{
     Case, FaultCounts, FuzzOutcome, count_faults, generate_case, generate_collusion_case, run_case,
 };
+use crate::links::Routing;
 
 #[derive(Args)]
 pub struct FuzzOptions {
@@ -41,6 +42,9 @@ pub struct FuzzOptions {
     /// Receives SEED.case.jsonl and SEED.trace.jsonl of each seed with a violation
     #[arg(long, value_name = "DIRECTORY")]
     output_directory: Option<PathBuf>,
+    /// What it costs the radios to find routes
+    #[arg(long, value_enum, default_value_t)]
+    routing: Routing,
     #[command(flatten)]
     policy_options: PolicyOptions,
 }
@@ -118,10 +122,11 @@ pub fn fuzz_seeds(options: FuzzOptions) -> Result<ExitCode> {
 
 fn run_named_case(options: &FuzzOptions, name: &str, content: &str) -> Result<(Case, FuzzOutcome)> {
     let case = Case::parse(content)?;
-    let settings = (options.policy_options).create_settings(
+    let mut settings = (options.policy_options).create_settings(
         case.workload.scenario.clone(),
         kvmesh::config::DEFAULT_MESH_PORT,
     )?;
+    settings.routing = options.routing;
     let result = run_case(&case, &settings);
     if let Some(directory) = &options.output_directory
         && !result
