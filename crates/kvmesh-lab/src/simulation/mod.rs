@@ -215,10 +215,17 @@ impl SimulatedCluster {
         try_join_all(meshes.map(start_mesh)).await.map(drop)
     }
 
+    /// Also names the first quorum set, as `kvmesh invite --close` does.
     async fn close_invitations(&self, node: usize) -> Result<()> {
         for closure in self.settings.sign_invitation_closures(node)? {
             let mesh = self.get_mesh(node)?;
-            let submit = async move { Ok(mesh.submit_change(&closure.encoded).await.map(drop)?) };
+            let operator = self.operators[&node].clone();
+            let submit = async move {
+                let confirmation = operator.submit_change(&mesh, &closure.into(), None).await?;
+                confirmation
+                    .quorum_error
+                    .map_or(Ok(()), |error| Err(error.into()))
+            };
             self.run_on_node(node, submit)
                 .await
                 .context("cannot close the invitation")?;
