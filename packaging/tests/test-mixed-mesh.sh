@@ -1,35 +1,33 @@
 #!/usr/bin/env bash
-# Runs one mesh of boxes of two releases, with the stand-in engine, and changes it with both programs.
-# Usage: packaging/tests/test-mixed-mesh.sh OLD_PROGRAM NEW_PROGRAM. Needs jq, curl and about six minutes.
+# Upgrades a loaded mesh of 0.7.0 one box at a time, by the changelog's steps, with the stand-in engine.
+# Usage: packaging/tests/test-mixed-mesh.sh OLD_PROGRAM NEW_PROGRAM. Needs jq, curl and about eight minutes.
 set -euo pipefail
 # shellcheck source=packaging/tests/main-job.sh
 source "$(dirname "$0")/main-job.sh"
-declare -A programs=([old]=$(realpath "$1") [new]=$(realpath "$2")) process_ids=() addresses=()
+declare -A programs=([old]=$(realpath "$1") [new]=$(realpath "$2"))
+declare -A releases=() process_ids=() client_ids=() addresses=()
 HOME=$(mktemp -d)
 cd "$HOME"
-trap 'kill "${process_ids[@]}" || true; wait; rm -rf "$HOME"' EXIT
+trap 'rm -f ./*.load; kill "${process_ids[@]}" || true; wait; rm -rf "$HOME"' EXIT
 printf '[lab.stand_in]\ndecode_time_s = 0.0\n' >kvmesh.toml
-# The stand-in makes 4 tokens of a sentence.
-sentence_count=160 sentence_tokens=4
-export KVMESH_CONFIG=$HOME/kvmesh.toml
-boxes=(old1 new1 old2 new2 old3 new3)
+export KVMESH_CONFIG=$HOME/kvmesh.toml KVMESH_OPERATOR_KEY=$HOME/operator.key
+boxes=(box1 box2 box3 box4 box5 box6 box7 box8)
+# The first is revoked before the upgrade, and the second during it.
+revoked_boxes=(early late)
 
-# Usage: run_on RELEASE BOX ARGUMENT... Each release has its own copy of the operator's key.
+# Usage: run_on BOX ARGUMENT... Runs the program of the box's release.
 run_on() {
-    KVMESH_OPERATOR_KEY=$1.key KVMESH_DATA_DIRECTORY=$2 "${programs[$1]}" "${@:3}"
+    KVMESH_DATA_DIRECTORY=$1 "${programs[${releases[$1]}]}" "${@:2}"
 }
-print_version() { "${programs[$1]}" --version | cut --delimiter ' ' --fields 2; }
-is_old_before_0_5() { [[ $(print_version old) == 0.[0-4].* ]]; }
-old2() { run_on old old2 "$@"; }
-new2() { run_on new new2 "$@"; }
 
 # Usage: start_box RELEASE BOX
 start_box() {
     "${programs[$1]}" serve --data-directory "$2" --log-level error \
         --http-address 127.0.0.1:0 --mesh-address "${addresses[$2]}" &
     process_ids[$2]=$!
-    # Before 0.3.0, a command such as `status` could fail a box that was just taking its lock.
+    releases[$2]=$1
     wait_until jq --exit-status ".pid == $!" "$2/endpoint.json"
+    wait_until has_json "$2" '.node != null' status
 }
 
 stop_box() {
@@ -40,7 +38,7 @@ stop_box() {
 
 # Usage: has_json BOX FILTER ARGUMENT...
 has_json() {
-    run_on new "$1" "${@:3}" --json | jq --exit-status "$2"
+    run_on "$1" "${@:3}" --json | jq --exit-status "$2"
 }
 
 # Usage: check_all_boxes DESCRIPTION FILTER ARGUMENT...
@@ -51,156 +49,167 @@ check_all_boxes() {
     echo "ok: $1"
 }
 
-check_text() {
-    check_all_boxes "$1" ".text == \"$2\"" template show house
+# Usage: publish_text BOX NAME TEXT OPTION...
+publish_text() {
+    echo "$3" >"$2.txt"
+    run_on "$1" template publish "$2.txt" --yes "${@:4}" >/dev/null 2>warnings.txt || fail_test "$(<warnings.txt)"
 }
 
-# Usage: check_edits RELEASE BOX
-check_edits() {
-    local edit=(run_on "$1" "$2" template) name="the $1 program through $2"
-    for text in first second; do
-        echo "$text text, by $name" >house.txt
-        "${edit[@]}" publish house.txt --yes >/dev/null 2>&1
-        check_text "$name publishes" "$text text, by $name"
+# Usage: name_text BOX TITLE. Prints the name.
+name_text() {
+    print_text "$2" 20 >"$2.txt"
+    run_on "$1" template name "$2.txt" --yes --json 2>/dev/null | jq --exit-status --raw-output .name
+}
+
+# Usage: ask_template BOX NAME
+ask_template() {
+    run_on "$1" ask --json --max-tokens 8 --template "$2" "Which one is open?" 2>/dev/null |
+        jq --compact-output '.answer // .'
+}
+
+# Asks the box about a published and a named template in turn, and logs each answer with its wait.
+start_client() {
+    touch "$1.load"
+    while [ -e "$1.load" ]; do
+        for name in rules "$kept_name"; do
+            local start_time=$SECONDS answer
+            answer=$(ask_template "$1" "$name" || true)
+            echo "$1 ${releases[$1]} $((SECONDS - start_time)) $name $answer" >>answers.log
+        done
+        sleep 0.5
+    done &
+    client_ids[$1]=$!
+}
+
+stop_client() {
+    rm "$1.load"
+    wait "${client_ids[$1]}"
+}
+
+upgrade_box() {
+    stop_client "$1"
+    stop_box "$1"
+    start_box new "$1"
+    start_client "$1"
+    sleep 5
+    echo "ok: $1 is upgraded"
+}
+
+# Usage: print_texts BOX NAME VERSION... Prints the texts that were in effect at those versions.
+print_texts() {
+    for version in "${@:3}"; do
+        run_on "$1" template show "$2" --at "$version"
     done
-    echo "third text" >house.txt
-    "${edit[@]}" publish house.txt --stage --yes >/dev/null 2>&1
-    "${edit[@]}" activate house --yes >/dev/null 2>&1
-    check_text "$name stages and activates" "third text"
-    "${edit[@]}" rollback house --yes >/dev/null 2>&1
-    check_text "$name rolls back" "second text, by $name"
 }
 
-# Usage: check_published_answer RELEASE BOX OTHER_RELEASE OTHER_BOX. BOX attests the state.
-check_published_answer() {
-    local ask=(ask --json --max-tokens 8 --template "$2" "Which one is open?") expected
-    print_text "$2" "$sentence_count" >"$2.txt"
-    run_on "$1" "$2" template publish "$2.txt" --yes >/dev/null 2>&1
-    expected=$(run_on "$1" "$2" "${ask[@]}" 2>/dev/null | jq .answer)
-    wait_until has_json "$4" '.text != null' template show "$2"
-    assert_json "$4 answers with a template of $2" "$(run_on "$3" "$4" "${ask[@]}" 2>/dev/null)" \
-        ".answer == $expected"
+has_same_revisions() {
+    [ "$(print_texts "$1" house 1 2 3)" = "$house_revisions" ]
 }
 
-# Prints the control packets that all boxes have sent.
 count_packets() {
     for box in "${boxes[@]}"; do
         curl --silent --fail --noproxy '*' "$(jq --raw-output .url "$box/endpoint.json")/metrics"
     done | awk '/^kvmesh_control_sent_packets_total/ { count += $2 } END { print count }'
 }
 
-# A named template passes through the old boxes alone, and the mesh is quiet afterwards.
-check_named_template() {
-    local name packet_count
-    stop_box new2
-    stop_box new3
-    print_text Dish 400 >recipes.txt
-    name=$(run_on new new1 template name recipes.txt --yes --json | jq --raw-output .name)
-    sleep 10
-    stop_box new1
-    start_box new new2
-    wait_until has_json new2 '.text != null' template show "$name"
-    echo "ok: old boxes forward a named template"
-    start_box new new1
-    start_box new new3
-    run_on new new1 template remove "$name" --yes >/dev/null
-    wait_until has_json new2 "all(.name != \"$name\")" template list --named
-    sleep $catalog_delay_s
-    packet_count=$(count_packets)
-    sleep $catalog_delay_s
-    assert_json "idle packets in $catalog_delay_s s" $(($(count_packets) - packet_count)) '. < 60'
-}
-
-for index in "${!boxes[@]}"; do
-    addresses[${boxes[index]}]=$(print_address $((index + 1)))
+all_boxes=("${boxes[@]}" "${revoked_boxes[@]}")
+for index in "${!all_boxes[@]}"; do
+    addresses[${all_boxes[index]}]=$(print_address $((index + 1)))
+    releases[${all_boxes[index]}]=old
 done
-run_on old old1 init >/dev/null
-run_on new old1 init --restore old.key >/dev/null
-run_on old old1 invite old-invitation --join-address "${addresses[old1]}" >/dev/null
-run_on new old1 invite new-invitation --join-address "${addresses[new1]}" >/dev/null
-# From the third box on, each takes the other release's invitation, and joins through its box.
-invitations=(old old new old new old)
-for index in "${!boxes[@]}"; do
-    box=${boxes[index]}
-    run_on "${box%?}" "$box" join "${invitations[index]}-invitation" --label "$box" --keep-invitation >/dev/null
-    start_box "${box%?}" "$box"
+run_on box1 init >/dev/null
+run_on box1 invite invitation --join-address "${addresses[box1]}" --join-address "${addresses[box8]}" >/dev/null
+for box in "${all_boxes[@]}"; do
+    run_on "$box" join invitation --label "$box" --keep-invitation >/dev/null
+    start_box old "$box"
 done
-check_all_boxes "every box lists all" 'length == 6' members
-run_on new old1 invite --close old-invitation --yes >/dev/null
-run_on new new1 invite --close new-invitation --yes >/dev/null
-check_all_boxes "closures spread" 'map(select(.is_invitation_closed)) | length == 6' members
+check_all_boxes "every box lists all" 'length == 10' members
+run_on box1 invite --close invitation --yes >/dev/null
 
-check_edits old new1
-# The new program edits only through a box that retains revisions.
-if ! is_old_before_0_5; then
-    check_edits new old1
-fi
-check_edits new new1
-if is_old_before_0_5; then
-    run_on old old1 template rollback house --yes >/dev/null 2>&1 && fail_test "the old program rolled back without the history"
-    check_text "the old program refuses to undo the new one's rollback" "second text, by the new program through new1"
-fi
-run_on new new1 template rollback house --yes >/dev/null 2>&1
-check_text "the new program undoes its rollback" "third text"
+publish_text box1 rules "$(print_text Hall 40)"
+for text in first second third; do
+    publish_text box1 house "$text text"
+done
+publish_text box1 draft "text in effect"
+publish_text box1 draft "staged text" --stage
+publish_text box1 notice "removed text"
+run_on box1 template remove notice --yes >/dev/null 2>&1
+kept_name=$(name_text box2 Dish)
+withdrawn_name=$(name_text box3 Tool)
+run_on box3 template withdraw "$withdrawn_name" >/dev/null 2>&1
+late_withdrawn_name=$(name_text box7 Book)
+run_on box1 revoke early --yes >/dev/null 2>&1
+check_all_boxes "the old mesh has its changes" 'length == 9' members
+house_revisions=$(print_texts box1 house 1 2 3)
+expected_answers=$(printf '%s %s\n' "$kept_name" "$(ask_template box1 "$kept_name")" rules "$(ask_template box1 rules)" | sort)
+for box in "${boxes[@]}"; do
+    start_client "$box"
+done
 
-wait_until has_json old2 'any(.neighbors[]; .label == "new2")' status
-# A release before 0.5.0 cannot give the two signatures that the new one requires.
-check_computation old2 Hall
+upgrade_box box1
+upgrade_box box2
+# The upgraded boxes have imported this name, and learn of its withdrawal only with a later upgrade.
+run_on box7 template withdraw "$late_withdrawn_name" >/dev/null 2>&1
+for box in box3 box4 box5; do
+    upgrade_box "$box"
+done
+assert_json "the first quorum" "$(run_on box1 quorum update --yes --json 2>/dev/null)" '.sets[0].members | length == 5'
+
+# Each change of the operator is repeated through a box of the old release.
+publish_text box1 house "fourth text"
+grep --quiet "still run 0.7.0" warnings.txt || fail_test "no warning of old boxes in: $(<warnings.txt)"
+assert_json "an old box sees no new one" "$(run_on box8 template show house --json)" '.text == "third text"'
+publish_text box8 house "fourth text"
+for box in box1 box8; do
+    run_on "$box" revoke late --yes >/dev/null 2>&1
+done
+new_side_name=$(name_text box4 Plant)
+old_side_name=$(name_text box6 Room)
+
+for box in box6 box7 box8; do
+    upgrade_box "$box"
+done
+assert_json "the whole quorum" "$(run_on box1 quorum update --yes --json 2>/dev/null)" '.sets[0].members | length == 8'
+for box in "${boxes[@]}"; do
+    stop_client "$box"
+done
+assert_equal "every prompt has its answer" "$expected_answers" "$(cut --delimiter ' ' --fields 4- answers.log | sort --unique)"
+assert_equal "every box has answered with both releases" 16 "$(cut --delimiter ' ' --fields 1,2 answers.log | sort --unique | wc --lines)"
+awk '{ count += 1; if ($3 > 2) slow += 1; if ($3 > max) max = $3 }
+    END { printf "%d prompts, of which %d took over 2 s, and the slowest %d s\n", count, slow, max }' answers.log
+
+check_all_boxes "the edit is in effect" '.text == "fourth text"' template show house
+check_all_boxes "the staged text stays" '.text == "text in effect" and .staged_text == "staged text"' template show draft
+check_all_boxes "the removed template stays removed" 'all(.name != "notice")' template list
+check_all_boxes "the names of both sides stay, and the withdrawn ones stay withdrawn" \
+    "map(.name) as \$names | [\"$kept_name\", \"$new_side_name\", \"$old_side_name\"] - \$names == []
+    and all(.name != \"$withdrawn_name\" and .name != \"$late_withdrawn_name\")" template list --named
+check_all_boxes "both revocations stay" 'length == 8' members
+for box in "${boxes[@]}"; do
+    wait_until has_same_revisions "$box"
+done
+echo "ok: every box has the revisions"
+run_on box8 template rollback notice --yes >/dev/null 2>&1
+check_all_boxes "a rollback restores a text of the old release" '.text == "removed text"' template show notice
+
+for box in "${revoked_boxes[@]}"; do
+    stop_box "$box"
+    start_box new "$box"
+done
 sleep $catalog_delay_s
-if is_old_before_0_5; then
-    assert_json "new2 computes too" "$(ask_shared_text new2 Hall)" ".answer == $expected_answer and .kvmesh.fetched_tokens == 0"
-fi
-expected_hall_answer=$expected_answer
-check_computation new2 Shed
-if is_old_before_0_5; then
-    check_fetch old2 Shed
-else
-    # In so small a mesh, old2 may have computed the state as its verifier.
-    sleep $catalog_delay_s
-    assert_json "old2 reuses the state" "$(ask_shared_text old2 Shed)" \
-        ".answer == $expected_answer and .kvmesh.computed_tokens < $sentence_count"
-fi
-check_published_answer old old1 new new3
-check_published_answer new new1 old old3
-check_named_template
-for release in old new; do
-    assert_json "the building view of ${release}1" \
-        "$(run_on $release ${release}1 status --building --json | jq --compact-output '[.boxes[].report.version]')" \
-        "unique == ([\"$(print_version old)\", \"$(print_version new)\"] | unique)"
+for box in "${revoked_boxes[@]}"; do
+    assert_json "the revoked box $box gets no change" "$(run_on "$box" template list --json)" 'all(.name != "notice")'
+    stop_box "$box"
 done
 
-stop_box new2
-new2 relabel renamed --invitation old-invitation >/dev/null
-start_box new new2
-check_all_boxes "a new label spreads" 'any(.label == "renamed")' members
+# A box without records gets the imported entries from its peers.
+stop_box box5
+rm -r box5/records
+start_box new box5
+wait_until has_same_revisions box5
+echo "ok: a blank card gets the revisions"
 
-boxes=(old1 new1 old2 new2)
-run_on new new1 revoke old3 --yes >/dev/null 2>&1
-run_on old old1 revoke new3 --yes >/dev/null 2>&1
-check_all_boxes "revocations spread in both directions" 'length == 4' members
-run_on new old1 invite --close old-invitation --yes >/dev/null
-check_all_boxes "a later closure readmits no revoked box" 'length == 4' members
-
-stop_box new2
-start_box old new2
-assert_json "new2 answers after a downgrade" "$(ask_box new2 "$(<Shed.txt)")" ".answer == $expected_answer"
-stop_box old2
-start_box new old2
-expected_answer=$expected_hall_answer
-if is_old_before_0_5; then
-    # The new release recomputes those block files, while idle or for this prompt. It uses those of 0.5.0 at once.
-    assert_json "old2 answers after an upgrade" "$(ask_box old2 "$(<Hall.txt)")" ".answer == $expected_answer"
-    assert_json "old2 has recomputed its blocks" "$(old2 status --json)" \
-        '.node | .audited_block_count > 0 and .failed_audit_count == 0'
-fi
-check_cache_hit old2 Hall
-if is_old_before_0_5; then
-    # Only two boxes run the new release here, and the others would discard the replaced text.
-    echo "refused text" >house.txt
-    run_on new old2 template publish house.txt --yes 2>refusal.txt && fail_test "an edit was confirmed by boxes without revisions"
-    grep "only 2 of the 3 required boxes" refusal.txt || fail_test "the refusal has another cause: $(<refusal.txt)"
-    check_text "an edit needs three upgraded boxes" "third text"
-    stop_box new2
-    start_box new new2
-fi
-check_edits new old2
+sleep $catalog_delay_s
+packet_count=$(count_packets)
+sleep $catalog_delay_s
+assert_json "idle packets in $catalog_delay_s s" $(($(count_packets) - packet_count)) '. < 80'
