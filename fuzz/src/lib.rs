@@ -54,6 +54,7 @@ pub const TARGETS: &[Target] = &[
     ),
     define_target("local_files", files::check_local_files, replace_byte),
     define_target("log_entries", log::check_log_entries, replace_byte),
+    define_target("log_sync", log::check_log_sync, replace_byte),
     define_target("member_traffic", member::check_member_traffic, replace_byte),
     define_target("messages", mesh::check_mutated_messages, add_random_rules),
     define_target("packets", mesh::check_mutated_packets, add_random_rules),

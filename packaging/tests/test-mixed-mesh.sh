@@ -20,6 +20,11 @@ run_on() {
     KVMESH_DATA_DIRECTORY=$1 "${programs[${releases[$1]}]}" "${@:2}"
 }
 
+# Like run_on, but prints the warnings only after a failure.
+change_on() {
+    run_on "$@" 2>warnings.txt || fail_test "$*: $(<warnings.txt)"
+}
+
 # Usage: start_box RELEASE BOX
 start_box() {
     "${programs[$1]}" serve --data-directory "$2" --log-level error \
@@ -52,13 +57,13 @@ check_all_boxes() {
 # Usage: publish_text BOX NAME TEXT OPTION...
 publish_text() {
     echo "$3" >"$2.txt"
-    run_on "$1" template publish "$2.txt" --yes "${@:4}" >/dev/null 2>warnings.txt || fail_test "$(<warnings.txt)"
+    change_on "$1" template publish "$2.txt" --yes "${@:4}" >/dev/null
 }
 
 # Usage: name_text BOX TITLE. Prints the name.
 name_text() {
     print_text "$2" 20 >"$2.txt"
-    run_on "$1" template name "$2.txt" --yes --json 2>/dev/null | jq --exit-status --raw-output .name
+    change_on "$1" template name "$2.txt" --yes --json | jq --exit-status --raw-output .name
 }
 
 # Usage: ask_template BOX NAME
@@ -133,12 +138,12 @@ done
 publish_text box1 draft "text in effect"
 publish_text box1 draft "staged text" --stage
 publish_text box1 notice "removed text"
-run_on box1 template remove notice --yes >/dev/null 2>&1
+change_on box1 template remove notice --yes >/dev/null
 kept_name=$(name_text box2 Dish)
 withdrawn_name=$(name_text box3 Tool)
-run_on box3 template withdraw "$withdrawn_name" >/dev/null 2>&1
+change_on box3 template withdraw "$withdrawn_name" >/dev/null
 late_withdrawn_name=$(name_text box7 Book)
-run_on box1 revoke early --yes >/dev/null 2>&1
+change_on box1 revoke early --yes >/dev/null
 check_all_boxes "the old mesh has its changes" 'length == 9' members
 house_revisions=$(print_texts box1 house 1 2 3)
 expected_answers=$(printf '%s %s\n' "$kept_name" "$(ask_template box1 "$kept_name")" rules "$(ask_template box1 rules)" | sort)
@@ -149,27 +154,29 @@ done
 upgrade_box box1
 upgrade_box box2
 # The upgraded boxes have imported this name, and learn of its withdrawal only with a later upgrade.
-run_on box7 template withdraw "$late_withdrawn_name" >/dev/null 2>&1
+change_on box7 template withdraw "$late_withdrawn_name" >/dev/null
 for box in box3 box4 box5; do
     upgrade_box "$box"
 done
-assert_json "the first quorum" "$(run_on box1 quorum update --yes --json 2>/dev/null)" '.sets[0].members | length == 5'
+assert_json "the first quorum" "$(change_on box1 quorum update --yes --json)" '.sets[0].members | length == 5'
 
 # Each change of the operator is repeated through a box of the old release.
 publish_text box1 house "fourth text"
 grep --quiet "still run 0.7.0" warnings.txt || fail_test "no warning of old boxes in: $(<warnings.txt)"
 assert_json "an old box sees no new one" "$(run_on box8 template show house --json)" '.text == "third text"'
 publish_text box8 house "fourth text"
+late_id=$(run_on box1 members --json | jq --raw-output '.[] | select(.label == "late").id')
 for box in box1 box8; do
-    run_on "$box" revoke late --yes >/dev/null 2>&1
+    change_on "$box" revoke "$late_id" --yes >/dev/null
 done
+wait_until has_json box6 'length == 8' members
 new_side_name=$(name_text box4 Plant)
 old_side_name=$(name_text box6 Room)
 
 for box in box6 box7 box8; do
     upgrade_box "$box"
 done
-assert_json "the whole quorum" "$(run_on box1 quorum update --yes --json 2>/dev/null)" '.sets[0].members | length == 8'
+assert_json "the whole quorum" "$(change_on box1 quorum update --yes --json)" '.sets[0].members | length == 8'
 for box in "${boxes[@]}"; do
     stop_client "$box"
 done
@@ -189,7 +196,7 @@ for box in "${boxes[@]}"; do
     wait_until has_same_revisions "$box"
 done
 echo "ok: every box has the revisions"
-run_on box8 template rollback notice --yes >/dev/null 2>&1
+change_on box8 template rollback notice --yes >/dev/null
 check_all_boxes "a rollback restores a text of the old release" '.text == "removed text"' template show notice
 
 for box in "${revoked_boxes[@]}"; do

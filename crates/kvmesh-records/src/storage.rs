@@ -22,6 +22,8 @@ struct Segment {
     size_bytes: usize,
     /// Below this `removed_bytes`, more than half of the segment is certainly current.
     next_check_removed_bytes: u64,
+    /// Whether the next save replaces it, however much of it is current.
+    is_expired: bool,
 }
 
 #[derive(Default)]
@@ -98,9 +100,17 @@ impl Storage {
             ids: intact.iter().map(|record| record.id).collect(),
             size_bytes,
             next_check_removed_bytes: 0,
+            is_expired: false,
         };
         self.segments.insert(index, segment);
         intact
+    }
+
+    /// Makes the next save replace the segments that have any of `ids`.
+    pub fn expire_segments(&mut self, ids: &BTreeSet<RecordId>) {
+        for segment in self.segments.values_mut() {
+            segment.is_expired |= segment.ids.iter().any(|id| ids.contains(id));
+        }
     }
 
     /// Returns the segments that the next save should replace, and the records in them for which
@@ -119,7 +129,7 @@ impl Storage {
             >= MAX_SMALL_SEGMENT_COUNT;
         let (mut indices, mut records) = (Vec::new(), Vec::new());
         for (&index, segment) in &mut self.segments {
-            let is_merged = merges_small && is_small(segment);
+            let is_merged = segment.is_expired || (merges_small && is_small(segment));
             if !is_merged && removed_bytes < segment.next_check_removed_bytes {
                 continue;
             }
@@ -157,6 +167,7 @@ impl Storage {
                 ids: ids.into_iter().collect(),
                 size_bytes,
                 next_check_removed_bytes: 0,
+                is_expired: false,
             },
         );
         let undeleted_indexes = std::mem::take(&mut self.undeleted_indexes);

@@ -1,15 +1,20 @@
 //! Entries of the log, the records that they are imported from, and the histories that they form.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use arbitrary::{Result, Unstructured};
-use kvmesh_core::codec::encode;
+use kvmesh_core::codec::{decode_prefix, encode};
 use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_log::legacy::derive_entries;
 use kvmesh_log::legacy::names::{decode_body, encode_body};
 use kvmesh_log::names::NamedTemplate;
+use kvmesh_log::sync::{
+    BaseChoice, BlobDownloads, Chunk, EncodedBlob, IdRange, Listing, MAX_REQUESTED_ENTRY_COUNT,
+    MissingBlob, decode_entry_pages,
+};
 use kvmesh_log::templates::{EditRequest, TemplateEdit, TemplateHistory, sign_edit};
-use kvmesh_log::{Entry, EntryBody, Key, NameHash, Register, TextBlob, Value};
+use kvmesh_log::{BlobRef, Entry, EntryBody, Key, NameHash, Register, TextBlob, Value};
 use kvmesh_records::{Header, Record, RecordKey, Topic, Urgency, derive_slot};
 
 use crate::simulated_mesh::create_operator;
@@ -95,6 +100,46 @@ fn check_name_entries(mut input: &[u8]) {
     }
     assert_eq!(left.digest(), right.digest());
     left.list_required_blobs();
+}
+
+/// Reads `input` as a listing, as pages of entries, and as the chunks of a holder.
+pub fn check_log_sync(input: &[u8]) {
+    let register = Register::default();
+    if let Some(((range, listing), _)) = decode_prefix::<(IdRange, Listing)>(input) {
+        for subrange in listing.compare(&register, range).1 {
+            Listing::create(&register, subrange);
+        }
+    }
+    decode_entry_pages(input, MAX_REQUESTED_ENTRY_COUNT);
+
+    let (base, text) = (b"base text ".repeat(300), b"base text".repeat(300));
+    let missing = MissingBlob {
+        blob: BlobRef::compute(&text),
+        rank: 0,
+        base: BaseChoice::Similar,
+    };
+    let (peer, now) = (NodeId::default(), Instant::now());
+    let mut downloads = BlobDownloads::default();
+    downloads.insert_blob(missing, now);
+    let valid_chunk = EncodedBlob::encode(&text, &base)
+        .get_chunk(0)
+        .expect("a blob has a chunk");
+    let mut rest = input;
+    while let Some(((index, chunk_count, data), next)) = decode_prefix(rest) {
+        rest = next;
+        downloads.add_holder(peer, &missing.blob);
+        downloads.poll_query(|_| true, false, now);
+        let chunk = Chunk {
+            index,
+            chunk_count,
+            data,
+            ..valid_chunk
+        };
+        if let Some(encoding) = downloads.handle_chunk(peer, chunk, now) {
+            assert!(encoding.decode(&base).is_none_or(|bytes| bytes == text));
+            downloads.reject_encoding(peer, &missing.blob, encoding.get_base().is_some());
+        }
+    }
 }
 
 /// Returns a signed entry that supersedes some of `earlier`, or the entries of an old record.

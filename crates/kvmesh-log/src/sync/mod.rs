@@ -7,6 +7,8 @@ mod downloads;
 mod listing;
 mod machine;
 mod messages;
+#[cfg(test)]
+mod tests;
 
 pub use blob_encoding::{BlobSketch, EncodedBlob, MAX_CHUNK_COUNT};
 pub use downloads::{BlobDownloads, ChunkQuery, MissingBlob};

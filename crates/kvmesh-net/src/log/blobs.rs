@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::sync::{
@@ -13,6 +14,8 @@ use kvmesh_log::sync::{
 };
 use kvmesh_log::{BlobRef, Entry, Key};
 use kvmesh_platform::ReadPriority;
+use kvmesh_platform::rate_limiter::RateLimiter;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use super::handle::Log;
@@ -28,11 +31,27 @@ const MAX_SKETCH_READ_COUNT: usize = 32;
 /// Of the 16 hashes in a sketch. Unrelated texts share fewer.
 const MIN_COMMON_HASH_COUNT: usize = 3;
 
-#[derive(Default)]
+/// Per peer, in bytes of compressed blobs. The burst covers a joining box.
+const ENCODING_LIMIT: BudgetLimit = BudgetLimit {
+    burst: 32e6,
+    refill_per_s: 20e3,
+};
+
 pub(super) struct EncodingCache {
+    limiter: RateLimiter<NodeId>,
     /// With the base that was requested. Newest first.
     encodings: VecDeque<(BaseChoice, EncodedBlob)>,
     sketches: BTreeMap<BlobRef, BlobSketch>,
+}
+
+impl Default for EncodingCache {
+    fn default() -> Self {
+        Self {
+            limiter: RateLimiter::new(ENCODING_LIMIT),
+            encodings: VecDeque::new(),
+            sketches: BTreeMap::new(),
+        }
+    }
 }
 
 impl EncodingCache {
@@ -54,7 +73,8 @@ impl Log {
         if !self.lock_replica().downloads.is_unsent(&query) {
             return;
         }
-        transport.charge_permit(permit, query.indices.len() * MAX_CHUNK_BYTES);
+        let window_bytes = query.indices.len() * MAX_CHUNK_BYTES;
+        transport.charge_permit(permit, window_bytes.min(query.blob.size_bytes as usize));
         let may_send = query.is_expedited || transport.pace_first_contact(peer).await;
         let loss_timeout = transport.get_loss_timeout(&peer);
         let is_current =
@@ -140,7 +160,7 @@ impl Log {
         {
             return responder.respond(&encode(&ChunkResponse::Withheld));
         }
-        let Some(encoding) = self.encode_blob(request.blob, request.base).await else {
+        let Some(encoding) = self.encode_blob(peer, request.blob, request.base).await else {
             return responder.respond(&encode(&ChunkResponse::Missing));
         };
         let indices = request.indices.iter().take(MAX_WINDOW_SIZE);
@@ -154,7 +174,12 @@ impl Log {
         }
     }
 
-    async fn encode_blob(&self, blob: BlobRef, choice: BaseChoice) -> Option<EncodedBlob> {
+    async fn encode_blob(
+        &self,
+        peer: NodeId,
+        blob: BlobRef,
+        choice: BaseChoice,
+    ) -> Option<EncodedBlob> {
         let mut cache = self.inner.encodings.lock().await;
         let mut encodings = cache.encodings.iter();
         if let Some((_, encoding)) =
@@ -162,6 +187,10 @@ impl Log {
         {
             return Some(encoding.clone());
         }
+        cache
+            .limiter
+            .try_spend(peer, blob.size_bytes.into())
+            .then_some(())?;
         let bytes = self.read_for_peer(&blob).await?;
         let base = match choice {
             BaseChoice::None => None,
@@ -172,7 +201,14 @@ impl Log {
             Some(base) => self.read_for_peer(&base).await,
             None => None,
         };
-        let encoding = EncodedBlob::encode(&bytes, &base_bytes.unwrap_or_default());
+        let (sender, receiver) = oneshot::channel();
+        self.inner
+            .platform
+            .spawner
+            .spawn_blocking(Box::new(move || {
+                _ = sender.send(EncodedBlob::encode(&bytes, &base_bytes.unwrap_or_default()));
+            }));
+        let encoding = receiver.await.ok()?;
         cache.insert(choice, encoding.clone());
         Some(encoding)
     }

@@ -148,8 +148,12 @@ impl Log {
         time.map(Instant::from_std)
     }
 
-    /// Downloads the missing `blob` ahead of the others, and despite congestion.
+    /// Downloads the missing `blob` ahead of the others, and despite congestion. With sharing off
+    /// this has no effect, because no packet may depend on a request.
     pub fn expedite_blob(&self, blob: &BlobRef) {
+        if self.inner.currency.is_eager() {
+            return;
+        }
         self.lock_replica().downloads.expedite_blob(blob);
         self.inner.driver_wakeup.notify_one();
     }

@@ -297,7 +297,7 @@ impl Log {
             self.lock_replica().add_candidate(peer, *blob);
             let _candidate = Candidate { log: self, blob };
             if policy.is_urgent() {
-                self.expedite_blob(blob);
+                self.lock_replica().downloads.expedite_blob(blob);
             }
             self.inner.driver_wakeup.notify_one();
             let deadline = Instant::now() + IMPORT_TIMEOUT;

@@ -1,21 +1,22 @@
 //! Answers peers' requests. Entries hold no name or text, so they pass the revocation gate.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_log::sync::{ListResponse, Listing, Request, encode_entry_page};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 
 use super::handle::Log;
 use crate::transport::Datagram;
 
-/// Requests that wait for flash. Further ones count as lost.
-const MAX_WAITING_REQUEST_COUNT: usize = 256;
+/// Of one peer, for flash or for an encoding. Further ones count as lost.
+const MAX_WAITING_REQUEST_COUNT: usize = 4;
 
 impl Log {
     pub(super) async fn serve_requests(self, mut datagrams: mpsc::Receiver<Datagram>) {
-        let semaphore = Arc::new(Semaphore::new(MAX_WAITING_REQUEST_COUNT));
+        let mut waiting_requests = BTreeMap::<_, Arc<()>>::new();
         while let Some(datagram) = datagrams.recv().await {
             let peer = datagram.peer;
             let (request, responder) = match (decode(&datagram.payload), datagram.responder) {
@@ -26,11 +27,14 @@ impl Log {
                 (Ok(request), Some(responder)) => (request, responder),
                 _ => continue,
             };
-            let spawn = |task: BoxFuture<'static, ()>| {
-                if let Ok(permit) = semaphore.clone().try_acquire_owned() {
+            let mut spawn = |task: BoxFuture<'static, ()>| {
+                waiting_requests.retain(|_, token| Arc::strong_count(token) > 1);
+                let token = waiting_requests.entry(peer).or_default().clone();
+                // The table has one reference.
+                if Arc::strong_count(&token) <= MAX_WAITING_REQUEST_COUNT + 1 {
                     self.inner.platform.spawn(async move {
                         task.await;
-                        drop(permit);
+                        drop(token);
                     });
                 }
             };

@@ -11,6 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kvmesh_control::links::iter_successors;
 use kvmesh_core::identity::NodeId;
+use kvmesh_log::Register;
 use kvmesh_log::currency::CurrencyTracker;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -196,7 +197,7 @@ impl Mesh {
 
     pub(super) async fn compare_with_successors(self) {
         // Of the last pass over the successors.
-        let (mut end_time, mut request_count, mut digest) = (Instant::now(), 0, 0);
+        let (mut end_time, mut request_count, mut digests) = (Instant::now(), 0, None);
         // A long pass counts toward the interval.
         let mut long_pass_duration = Duration::ZERO;
         loop {
@@ -208,6 +209,7 @@ impl Mesh {
                 self.lock_state().contact.has_unanswered_query = false;
                 continue;
             }
+            let log_digest = self.log().read(Register::digest);
             let successors = {
                 let state = &mut *self.lock_state();
                 let successor =
@@ -227,7 +229,7 @@ impl Mesh {
                     / MAX_RING_REQUESTS_PER_S;
                 let is_affordable = end_time.elapsed() >= min_interval
                     || request_count as usize * MAX_SPARSE_GROUP_SIZE >= member_count
-                    || digest != state.records.revocation_digest();
+                    || digests != Some((log_digest, state.records.revocation_digest()));
                 // Before its first sync and in a long isolation, a box asks all members anyway.
                 let is_searching =
                     !state.has_synced || state.contact.has_isolation_timed_out(Instant::now());
@@ -235,7 +237,7 @@ impl Mesh {
                     continue;
                 }
                 state.contact.has_unanswered_query = false;
-                digest = state.records.revocation_digest();
+                digests = Some((log_digest, state.records.revocation_digest()));
                 state.list_successors()
             };
             let start_time = Instant::now();

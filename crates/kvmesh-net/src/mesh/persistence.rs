@@ -1,6 +1,6 @@
 //! Writes the records to flash, and reads those that failed at the start.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,7 +36,7 @@ impl Mesh {
         if records.is_empty() {
             return;
         }
-        let record_ids: Vec<_> = records.keys().copied().collect();
+        let record_ids: BTreeSet<_> = records.keys().copied().collect();
         self.lock_state().unimported_records.extend(records);
         let entry_ids: Vec<_> = entries.iter().map(|entry| entry.id()).collect();
         self.log().import_entries(entries, &blobs);
@@ -44,10 +44,14 @@ impl Mesh {
         self.inner.platform.spawn(async move {
             let save = || mesh.log().save_entries(entry_ids.clone());
             retry_until_success("save the imported records", save).await;
+            // Otherwise every start would import them again, and withdrawn texts would stay on flash.
+            let mut storage = mesh.inner.storage.lock().await;
+            storage.expire_segments(&record_ids);
             let mut state = mesh.lock_state();
-            for id in record_ids {
-                state.unimported_records.remove(&id);
-            }
+            state
+                .unimported_records
+                .retain(|id, _| !record_ids.contains(id));
+            state.schedule_save();
         });
     }
 

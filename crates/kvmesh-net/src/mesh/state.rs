@@ -322,6 +322,14 @@ impl State {
             .retain(|subscriber| subscriber.send(change.clone()).is_ok());
     }
 
+    /// Causes a save even if no record has changed.
+    pub fn schedule_save(&mut self) {
+        let own_record = self.records.get_membership_record(self.local_id);
+        self.unsaved_ids.extend(own_record.map(|record| record.id));
+        self.save_deadline = Some(Instant::now());
+        self.driver_wakeup.notify_one();
+    }
+
     pub fn schedule_link_selection(&mut self) {
         if self.selection_deadline.is_none() {
             self.selection_deadline =
