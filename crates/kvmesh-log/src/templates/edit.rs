@@ -28,6 +28,10 @@ pub enum EditError {
         "another command has changed {name:?} to version {version}; check `kvmesh template show {name}`, and repeat this command if it still applies"
     )]
     Outdated { name: String, version: u64 },
+    #[error(
+        "the box has not received the text of version {0} yet; repeat the command in a few seconds, or use another box"
+    )]
+    MissingText(u64),
     #[error(transparent)]
     Entry(#[from] EntryError),
 }
@@ -50,6 +54,8 @@ pub struct EditRequest<'a> {
     pub name: &'a str,
     pub edit: TemplateEdit,
     pub trusted_boxes: Vec<NodeId>,
+    /// The text in effect and the staged one. A copy of an imported entry needs a blob of its own.
+    pub current_texts: Vec<Arc<str>>,
     pub is_rollback: bool,
     /// The edit's version exceeds this, and those of all entries of the template.
     pub last_signed_version: u64,
@@ -71,6 +77,7 @@ impl<'a> EditRequest<'a> {
             name,
             edit,
             trusted_boxes: list_trusted_boxes(register, name, box_id),
+            current_texts: Vec::new(),
             is_rollback: false,
             last_signed_version: 0,
             issued_unix_ms,
@@ -113,28 +120,34 @@ pub fn sign_edit(
         issued_unix_ms: request.issued_unix_ms,
         nonce: request.nonce,
     };
-    // A copy keeps the time of its original, so that it does not outrank a concurrent edit.
-    let copy_entry = |original: &Arc<Entry>| {
-        let body = original.body();
-        let value = body
-            .value
-            .get_text_ref()
-            .map_or(Value::Removed, create_text);
-        EntryBody {
-            issued_unix_ms: body.issued_unix_ms.saturating_add(1),
-            ..create_body(body.key, value)
-        }
-    };
-    let current = TemplateEntries::new(register, name);
-    let (mut bodies, mut blobs) = (Vec::new(), Vec::new());
-    let mut add_blob = |text: &Arc<str>| {
-        let blob = TextBlob {
-            name: request.name.to_owned(),
+    let create_blob = |text: &Arc<str>| {
+        let name = request.name.to_owned();
+        TextBlob {
+            name,
             text: text.clone(),
         }
-        .encode();
-        blobs.push(blob.clone());
-        create_text(BlobRef::compute(&blob))
+        .encode()
+    };
+    let mut blobs: Vec<_> = request.current_texts.iter().map(create_blob).collect();
+    let known_texts: Vec<_> = blobs.iter().map(|blob| BlobRef::compute(blob)).collect();
+    // A copy keeps the time of its original, so that it does not outrank a concurrent edit.
+    let copy_entry = |original: &Arc<Entry>| {
+        let (body, text) = (original.body(), original.body().value.get_text_ref());
+        if original.is_imported() && text.is_some_and(|text| !known_texts.contains(&text)) {
+            return Err(EditError::MissingText(body.version));
+        }
+        Ok(EntryBody {
+            issued_unix_ms: body.issued_unix_ms.saturating_add(1),
+            ..create_body(body.key, text.map_or(Value::Removed, create_text))
+        })
+    };
+    let current = TemplateEntries::new(register, name);
+    let mut bodies = Vec::new();
+    let mut add_blob = |text| {
+        let blob = create_blob(text);
+        let value = create_text(BlobRef::compute(&blob));
+        blobs.push(blob);
+        value
     };
     match &request.edit {
         TemplateEdit::Publish(text) => bodies.push(create_body(text_key, add_blob(text))),
@@ -143,7 +156,7 @@ pub fn sign_edit(
         TemplateEdit::Remove => bodies.push(create_body(text_key, Value::Removed)),
         TemplateEdit::Republish => {
             for original in current.text.into_iter().chain(current.staged_text) {
-                let mut body = copy_entry(original);
+                let mut body = copy_entry(original)?;
                 for head in register.list_heads(&body.key) {
                     body.supersedes
                         .retain(|id| *id != head.id() || has_same_text(head, original));
@@ -162,7 +175,12 @@ pub fn sign_edit(
         }
         // Any edit resolves a conflict.
         TemplateEdit::Stage(_) | TemplateEdit::Unstage if register.has_conflict(&text_key) => {
-            bodies.extend(register.get_effective(&text_key).map(copy_entry));
+            bodies.extend(
+                register
+                    .get_effective(&text_key)
+                    .map(copy_entry)
+                    .transpose()?,
+            );
         }
         _ => {}
     }
@@ -173,6 +191,10 @@ pub fn sign_edit(
             ..create_body(Key::TemplateNote(name), Value::Note(Note::Rollback))
         });
     }
+    blobs.retain(|blob| {
+        let text = Some(BlobRef::compute(blob));
+        bodies.iter().any(|body| body.value.get_text_ref() == text)
+    });
     let sign_body = |body| Entry::sign(&key_pair.public_key(), key_pair, body);
     Ok(SignedEdit {
         change: Change {

@@ -195,7 +195,12 @@ fn apply_action(
         );
     }
     let register = &view.source.register;
+    let texts = view
+        .template
+        .iter()
+        .flat_map(|template| [&template.text, &template.staged_text]);
     let mut request = EditRequest {
+        current_texts: texts.flatten().cloned().collect(),
         is_rollback: matches!(action, Action::Rollback(_)),
         last_signed_version: signed_version,
         ..EditRequest::new(

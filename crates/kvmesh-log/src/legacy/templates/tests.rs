@@ -5,9 +5,9 @@ use proptest::prelude::*;
 use super::*;
 use crate::legacy::{derive_entries, import_records};
 use crate::templates::tests::*;
-use crate::templates::{HistoryError, Rollback, TemplateEdit};
+use crate::templates::{EditError, HistoryError, Rollback, TemplateEdit, sign_edit};
 use crate::test_support::*;
-use crate::{Entry, EntryError, Register};
+use crate::{BlobRef, Entry, EntryError, Register};
 
 fn sign_record(topic: Topic, slot: u128, version: u64, body: &impl Serialize) -> Arc<Record> {
     let signer = get_operator_key();
@@ -258,4 +258,25 @@ fn record_that_arrives_after_a_later_edit_is_flagged_and_not_in_effect() {
     );
     assert_eq!(get_texts(&register), [Some("b"), None]);
     assert!(get_history(&register).has_conflict());
+}
+
+#[test]
+fn copy_of_an_imported_entry_comes_with_its_own_blob() {
+    let register = import_register(&[sign_template(2, Some("a"), Some("b"))]);
+    let mut request = create_request(&register, TemplateEdit::Republish, 0);
+    let result = sign_edit(&create_operator(), &register, &request);
+    assert!(matches!(result, Err(EditError::MissingText(2))));
+    request.current_texts = vec!["a".into(), "b".into()];
+    let change = sign_edit(&create_operator(), &register, &request)
+        .unwrap()
+        .change;
+    let actual_blobs: Vec<_> = change
+        .blobs
+        .iter()
+        .map(|blob| Some(BlobRef::compute(blob)))
+        .collect();
+    assert_eq!(
+        actual_blobs,
+        Vec::from_iter(change.entries.iter().map(|entry| entry.blob()))
+    );
 }
