@@ -25,6 +25,7 @@ mod requests;
 mod revocation_priority;
 mod scale;
 mod sparse_groups;
+mod template_import;
 mod template_lookup;
 mod traffic;
 
