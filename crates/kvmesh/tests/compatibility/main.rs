@@ -279,6 +279,22 @@ fn check_operator_files(fixture_directory: &Path) {
         let templates = building.run_command("flat", &["template", "list"]);
         contains_value(&templates[0], &expected_template).then_some(())
     });
+
+    // A republication copies the texts of imported entries.
+    let show_texts = |box_name| {
+        let template = building.run_command(box_name, &["template", "show", "laundry"]);
+        json!([
+            template["version"],
+            template["text"],
+            template["staged_text"]
+        ])
+    };
+    let mut expected_texts = show_texts("office");
+    expected_texts[0] = json!(3);
+    building.run_command("office", &["template", "republish", "--yes"]);
+    wait_until("the republication has arrived", || {
+        (show_texts("standalone") == expected_texts).then_some(())
+    });
 }
 
 #[test]
