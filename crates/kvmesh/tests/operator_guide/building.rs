@@ -127,10 +127,12 @@ impl Building {
         for index in 1..=4 {
             let config = &self.machines[&*format!("box{index}")].config;
             let url = Endpoint::load(&config.data_directory).map(|endpoint| endpoint.url);
+            let url = url.unwrap_or_default();
             text = text
+                .replace(&format!("http://192.0.2.{index}:11435"), &url)
                 .replace(
                     &format!("https://192.0.2.{index}:11435"),
-                    &url.unwrap_or_default().replace("http:", "https:"),
+                    &url.replace("http:", "https:"),
                 )
                 .replace(
                     &format!("192.0.2.{index}"),
