@@ -10,7 +10,7 @@ use clap::builder::{PathBufValueParser, TypedValueParser, ValueParser};
 use clap::{Args, CommandFactory, FromArgMatches, Parser, Subcommand};
 use kvmesh_net::operator::ChangeError;
 
-use crate::client::ClientOptions;
+use crate::client::{ClientOptions, UnconfirmedError};
 use crate::commands::{ask, certificate, config, dashboard, doctor, reset, status};
 use crate::config::{Config, DEFAULT_CONFIG_PATH};
 use crate::home_directory::expand_home_directory;
@@ -121,6 +121,7 @@ pub fn run_main_from(
         }
         match error.downcast_ref() {
             Some(ChangeError::Unconfirmed(_)) => ExitCode::from(UNCONFIRMED_EXIT_STATUS),
+            _ if error.is::<UnconfirmedError>() => ExitCode::from(UNCONFIRMED_EXIT_STATUS),
             _ => ExitCode::FAILURE,
         }
     })

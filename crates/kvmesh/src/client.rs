@@ -6,7 +6,6 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail};
 use clap::Args;
 use kvmesh_core::identity::NodeId;
-use kvmesh_net::operator::ChangeError;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -48,6 +47,11 @@ pub struct ClientOptions {
     )]
     pub api_key: Option<String>,
 }
+
+/// The message of a response with [`UNCONFIRMED_CODE`].
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct UnconfirmedError(String);
 
 pub struct Client {
     pub url: String,
@@ -207,7 +211,7 @@ impl Client {
         }
         match error.as_str().or(error["message"].as_str()) {
             Some(message) if error["code"] == UNCONFIRMED_CODE => {
-                bail!(ChangeError::Unconfirmed(sanitize_text(message)))
+                bail!(UnconfirmedError(sanitize_text(message)))
             }
             Some(message) => bail!("{}", sanitize_text(message)),
             None => bail!("{} answered with status {}", self.url, parts.status),

@@ -13,6 +13,10 @@ use super::handle::Mesh;
 const OFFER_TIMEOUT: Duration = Duration::from_secs(240);
 /// No notification marks the end of an offer, or of a read error.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a list of the models waits for texts.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
+/// A text without a more recent offer does not arrive within [`LISTING_TIMEOUT`].
+const RECENT_OFFER_AGE: Duration = Duration::from_secs(10);
 
 /// This box holds an entry that replaces the template, but could not get its text within a minute.
 #[derive(Debug, PartialEq, Eq)]
@@ -52,6 +56,32 @@ impl Mesh {
         // A text that is on flash must not time out after a wait that has lasted until `deadline`.
         let has_text = timeout_at(deadline.max(Instant::now() + POLL_INTERVAL), text_wait).await;
         Ok(has_text.map_err(|_| TextTimeout)? && currency.is_current())
+    }
+
+    /// Waits briefly for the texts that are being downloaded. A read delivers only entries, and a
+    /// list of the models would omit those whose name is in a missing blob.
+    pub async fn wait_for_arriving_texts(&self) {
+        let log = self.log();
+        let is_arriving = |blob: &BlobRef| {
+            let offer_time = log.get_last_offer_time(blob);
+            !log.has_blob(blob) && offer_time.is_some_and(|time| time.elapsed() < RECENT_OFFER_AGE)
+        };
+        let load_texts = async {
+            let mut changes = log.subscribe();
+            let mut blobs: Vec<_> = log.read(|register| {
+                let heads = register
+                    .iter_keys(..)
+                    .filter_map(|key| register.get_effective(key));
+                heads.filter_map(|entry| entry.blob()).collect()
+            });
+            blobs.retain(is_arriving);
+            while blobs.iter().any(is_arriving) {
+                _ = changes.changed().await;
+            }
+            log.load_templates().await;
+            self.names().read_headers().await;
+        };
+        _ = timeout(LISTING_TIMEOUT, load_texts).await;
     }
 }
 

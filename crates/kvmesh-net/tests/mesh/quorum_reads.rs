@@ -279,3 +279,19 @@ fn boxes_without_requests_become_current_within_minutes() {
             .await;
     });
 }
+
+#[test]
+fn names_that_a_read_has_found_are_listed_with_their_texts() {
+    run_simulation(async {
+        let mut cluster = start_idle_cluster(1, 6).await;
+        cluster.kill_boxes(&[5]);
+        let text = crate::cluster::create_random_text(20_000);
+        let names = cluster.meshes[0].names();
+        names.name_template("recipes", &text, 1).await.unwrap();
+        cluster.start_box(5).await;
+        let mesh = &cluster.meshes[5];
+        assert_eq!(request_model(mesh, "house").await, Response::Current);
+        mesh.wait_for_arriving_texts().await;
+        assert_eq!(mesh.names().list_names().len(), 1);
+    });
+}

@@ -188,7 +188,14 @@ impl Node {
     }
 
     /// The base model first, unless a published template has its name.
-    pub fn list_models(&self) -> Vec<SelectedModel> {
+    pub async fn list_models(&self) -> Vec<SelectedModel> {
+        if let Some(mesh) = self.mesh() {
+            mesh.wait_for_arriving_texts().await;
+        }
+        self.list_available_models()
+    }
+
+    fn list_available_models(&self) -> Vec<SelectedModel> {
         let mut models = self.list_base_and_published_models();
         if is_base_hidden(&models) {
             models.remove(0);
@@ -302,7 +309,10 @@ impl Node {
                 ..model
             });
         }
-        let names = self.list_models().into_iter().map(|model| model.name);
+        let names = self
+            .list_available_models()
+            .into_iter()
+            .map(|model| model.name);
         let available_names = Vec::from_iter(names).join(", ");
         let name = name.to_owned();
         Err(match is_template_current {

@@ -93,7 +93,7 @@ async fn list_models(State(server): State<Arc<Server>>) -> Json<Value> {
         })
     };
     Json(
-        json!({"models": server.node.list_models().into_iter().map(describe_model).collect::<Vec<_>>()}),
+        json!({"models": server.node.list_models().await.into_iter().map(describe_model).collect::<Vec<_>>()}),
     )
 }
 

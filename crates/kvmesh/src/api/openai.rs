@@ -51,6 +51,7 @@ async fn list_models(State(server): State<Arc<Server>>) -> Json<Value> {
     let models: Vec<Value> = server
         .node
         .list_models()
+        .await
         .iter()
         .map(|model| describe_model(&server, model))
         .collect();

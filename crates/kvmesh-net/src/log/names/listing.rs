@@ -199,7 +199,7 @@ impl Names {
         });
     }
 
-    pub(super) async fn read_headers(&self) {
+    pub(crate) async fn read_headers(&self) {
         _ = timeout(LISTING_TIMEOUT, self.read_all_headers()).await;
     }
 
