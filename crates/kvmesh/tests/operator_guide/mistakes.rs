@@ -208,26 +208,27 @@ fn first_edit_on_a_blank_card_is_in_effect_after_the_merge_with_the_building() {
 }
 
 #[test]
-fn restored_computer_confirms_no_edit_on_a_batch_of_new_cards() {
+fn restored_computer_names_a_quorum_for_its_edit_on_a_batch_of_new_cards() {
     let mut building = Building::start_boxes(3);
     let restore = "mv .config/kvmesh old && kvmesh init --restore old/operator.key";
     building.follow_step("laptop", restore, &[]);
     building.follow_step("laptop", "kvmesh members", &["Boxes: 3"]);
     let publish = "echo Rules >> house.txt; kvmesh template publish house.txt --yes";
-    building.assert_failure("laptop", publish, "--accept-members");
-    building.follow_step("laptop", &format!("{publish} --accept-members"), &[]);
+    building.follow_step("laptop", publish, &["in effect as of version 1"]);
+    building.follow_step("laptop", "kvmesh quorum show", &["Responding: 3 of 3"]);
     building.follow_step("laptop", publish, &["in effect as of version 2"]);
 }
 
 #[test]
-fn restored_computer_confirms_no_edit_on_new_cards_whose_invitation_it_has_closed() {
+fn restored_computer_confirms_an_edit_on_new_cards_whose_invitation_it_has_closed() {
     let mut building = Building::start_boxes(3);
     let restore = "mv .config/kvmesh old && kvmesh init --restore old/operator.key";
     building.follow_step("laptop", restore, &[]);
     let close = "kvmesh invite --close /media/invitation --yes";
     building.follow_step("laptop", close, &["Boxes admitted: 3"]);
     let publish = "echo Rules >> house.txt; kvmesh template publish house.txt --yes";
-    building.assert_failure("laptop", publish, "--accept-members");
+    building.follow_step("laptop", "kvmesh quorum show", &["Responding: 3 of 3"]);
+    building.follow_step("laptop", publish, &["in effect as of version 1"]);
 }
 
 #[test]
@@ -243,23 +244,30 @@ fn computer_that_installed_with_an_earlier_release_publishes_the_first_template(
 }
 
 #[test]
-fn computer_with_a_copied_key_confirms_no_edit_on_a_batch_of_new_cards() {
+fn computer_with_a_copied_key_confirms_an_edit_on_a_batch_of_new_cards() {
     let mut building = Building::start_boxes(3);
     building.follow_step("laptop", "mv .config/kvmesh old", &[]);
-    for copy_script in [
+    for (copy_script, version) in [
         // Also the files that `init --restore` of 0.6.0 leaves.
-        "mkdir .config/kvmesh && cp -p old/operator.key .config/kvmesh/",
-        "rm -r .config/kvmesh && cp -a old .config/kvmesh",
+        (
+            "mkdir .config/kvmesh && cp -p old/operator.key .config/kvmesh/",
+            1,
+        ),
+        ("rm -r .config/kvmesh && cp -a old .config/kvmesh", 2),
     ] {
         building.follow_step("laptop", copy_script, &[]);
         building.follow_step("laptop", "kvmesh members", &["Boxes: 3"]);
         let publish = "echo Rules >> house.txt; kvmesh template publish house.txt --yes";
-        building.assert_failure("laptop", publish, "--accept-members");
+        building.follow_step(
+            "laptop",
+            publish,
+            &[&format!("in effect as of version {version}")],
+        );
     }
 }
 
 #[test]
-fn unused_computer_confirms_no_edit_on_new_cards_that_another_has_invited() {
+fn unused_computer_confirms_no_edit_on_fewer_than_three_cards_that_another_has_invited() {
     let mut building = Building::new();
     building.follow_step(
         "laptop",
@@ -277,7 +285,11 @@ fn unused_computer_confirms_no_edit_on_new_cards_that_another_has_invited() {
             &[&format!("Boxes: {box_count}")],
         );
         let publish = "echo Rules > house.txt; kvmesh template publish house.txt --yes";
-        building.assert_failure("laptop", publish, "--accept-members");
+        if box_count < 3 {
+            building.assert_failure("laptop", publish, "--accept-members");
+        } else {
+            building.follow_step("laptop", publish, &["in effect as of version 1"]);
+        }
     }
 }
 
