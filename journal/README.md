@@ -38,7 +38,7 @@ Each file records one design decision: the problem, every option with its number
 - [Broadcasting records within a packet budget](record-broadcast.md)
 - [Templates as entries of a multi-value register](register.md)
 - [Editing a template from two computers](template-history.md)
-- [The current template after a start or a pause](template-freshness.md)
+- [A quorum read after a start, a pause or an outage](quorum-reads.md), which replaced [the template check](template-freshness.md)
 - [Congestion after a template edit](template-edit-congestion.md)
 - [Named templates](named-templates.md)
 - [Residents' names on the register](names-on-the-register.md)

@@ -25,9 +25,6 @@ RUST_TESTS = {
     "S29": "known_issue_handshake_just_before_a_crash_is_not_delivered_again",
     "P6": "known_issue_full_default_cache_on_a_slow_card_is_advertised_within_60_s_of_a_power_cut",
     "P7": "known_issue_mass_restart_stays_within_the_packet_budget",
-    "P95": "known_issue_catalogs_are_current_after_an_outage_with_requests_for_templates",
-    "P81": "known_issue_box_that_reconnects_to_a_few_distant_members_gets_an_edit",
-    "P89": "known_issue_download_of_a_staged_text_refuses_no_request",
     "P92": "known_issue_commands_interrupt_an_unread_answer_that_exceeds_a_snapshot",
     "P53": "known_issue_first_delta_leaves_a_box_that_begins_to_lose_90_percent_in_a_large_mesh",
 }

@@ -1,7 +1,6 @@
 # P81: A box that reconnects only to a few distant members finds them late
 
-**Partly fixed.** A model found it in the simulator, while it measured the cost of the [circuit breaker](P58-outage-of-all-radios.md).
-A request now gets the current text, and renumbered boxes find each other. A box without requests still gets changes late.
+A model found it in the simulator, while it measured the cost of the [circuit breaker](P58-outage-of-all-radios.md). The last section has the present rule.
 
 **How it showed.** Ten of 200 boxes were cut off during an edit, and then reached only ten distant members. 30 s later, seven lacked the edit, and answered with the replaced text.
 Meshes of 100, which have no breaker, had the same fault. Running boxes whose addresses had all changed took minutes to find the one that had kept its own.
@@ -37,3 +36,12 @@ Without requests, an address change or an answered probe, a box finds a lone mem
 Under 802.11s, searches make [late catalogs after an outage](P95-requests-delay-path-discovery.md) more frequent.
 
 **Tests.** The four in `mesh/reconnection.rs` failed without the searches. No test covers the two changes against floods. `known_issue_box_that_reconnects_to_a_few_distant_members_gets_an_edit` shows the rest.
+
+## With a fixed quorum
+
+The search for a request, and that of a box with sharing off, are deleted. The one after an address change stays.
+
+A box that has noticed an outage is not current until it has [read the quorum](../quorum-reads.md), and each response says so. A request asks the 15 members despite the circuit breaker, and one reachable holder among them delivers the edit.
+With sharing off, the box asks them every 20 s. A box that reaches only a few distant boxes outside the quorum still gets changes late, for the reason above, but never passes a replaced text off as current.
+
+**Tests.** `box_that_reconnects_to_a_few_distant_members_inserts_no_replaced_text_unmarked` has the scenario of the known issue. `mesh/reconnection.rs` has the others.

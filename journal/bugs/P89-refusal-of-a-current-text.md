@@ -1,6 +1,6 @@
 # P89: A box refuses a template although it has the text in effect
 
-**Open.** A model found this after [W50's fix](W50-long-edit-on-lossy-link.md). The request gets a 503, never a wrong text.
+**Fixed.** A model found this after [W50's fix](W50-long-edit-on-lossy-link.md). The request gets a 503, never a wrong text.
 
 **How it shows.**
 
@@ -15,4 +15,7 @@ A listing has no versions, so a revision that has left the history counts as new
 
 **Rejected on paper.** Trusting a peer's statement that a record only stages a text, with which one member could make a box insert a replaced one.
 
-**Test.** `known_issue_download_of_a_staged_text_refuses_no_request`.
+**Fix.** An entry of the log names its template by a hash, and a staged text has its own key. A request waits only if the entry in effect for its own name lacks the text, so neither a staged text nor an outdated peer's delays it.
+A box without a quorum answers after 60 s, and says so. If an edit of this very template vanishes with all its holders, the box cannot know that, and still refuses for four minutes.
+
+**Tests.** `download_of_a_staged_text_refuses_no_request`, `request_does_not_wait_for_an_obsolete_text_of_slow_peers`, `few_starting_boxes_of_a_large_mesh_accept_requests_at_40_percent_loss`.
