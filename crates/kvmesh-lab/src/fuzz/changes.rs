@@ -336,7 +336,14 @@ impl ChangeLog {
                             [template.text, template.staged_text]
                         });
                     let mut blobs = change.entries.iter().filter_map(|entry| entry.blob());
-                    accepted_changes.clone().any(|other| other.texts == texts)
+                    // An unconfirmed publication can end a staging, and then lose its own text.
+                    let is_accepted = |index: usize| {
+                        accepted_changes
+                            .clone()
+                            .any(|other| other.texts[index] == texts[index])
+                    };
+                    is_accepted(0)
+                        && is_accepted(1)
                         && log.read(|register| change.is_in_register(register))
                         && (accepted_changes.skip(1).count() > HISTORY_LENGTH
                             || blobs.all(|blob| log.has_blob(&blob)))
