@@ -12,3 +12,8 @@ A later `revoke` includes such boxes in its question if they still do not answer
 **Test.** `two_dead_boxes_of_three_are_revoked_once_both_labels_are_given`.
 
 **Cost and limits.** The first command still fails after a minute, as it does by ID: while the second dead box is a member, no change can be confirmed.
+
+## Since the fixed quorum
+
+`revoke` no longer collects unchecked labels. Without a read quorum it signs only a revocation by ID, so the first dead box is revoked that way, and is reported as not confirmed.
+The second is confirmed by all remaining members, and `kvmesh quorum recover` then names a new set. See [the quorum](../quorum.md).
