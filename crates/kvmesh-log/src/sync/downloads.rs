@@ -341,7 +341,7 @@ impl BlobDownloads {
                 (true, false) => nearby_query_count < MAX_NEARBY_QUERY_COUNT,
                 (false, false) => {
                     let is_new = now - download.start_time < NEARBY_ONLY_DURATION;
-                    !has_distant_query && !(is_under_load && is_new)
+                    !(has_distant_query || is_under_load && is_new)
                 }
             };
             let holder = download

@@ -130,6 +130,7 @@ impl Log {
 
     /// The receiver is notified when the entries change, and when a blob arrives or is lost.
     pub fn subscribe(&self) -> watch::Receiver<()> {
+        #[expect(clippy::disallowed_methods, reason = "one receiver has no wake order")]
         let (sender, receiver) = watch::channel(());
         let mut subscribers = self.inner.subscribers.lock();
         subscribers.retain(|subscriber| !subscriber.is_closed());

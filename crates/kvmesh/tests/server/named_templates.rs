@@ -253,6 +253,10 @@ fn closure_keeps_the_names_of_the_boxes_that_it_expels_unless_it_removes_them() 
 #[test]
 fn commands_carry_their_clients_time_or_zero() {
     let test_box = TestBox::start_member("1A", None);
+    #[expect(
+        clippy::disallowed_methods,
+        reason = "the clock that the command reads"
+    )]
     let start_time_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
     let name = name_text(&test_box, "Cook.");
     test_box.run_json_command(&["template", "withdraw", &name]);

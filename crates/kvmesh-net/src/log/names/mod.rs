@@ -27,15 +27,17 @@ pub use kvmesh_log::names::{NAME_SEPARATOR, NameError, NamedTemplate};
 /// Returns the keys that each member has published.
 pub(crate) type FormerKeySource = Arc<dyn Fn() -> BTreeMap<NodeId, FormerKeys> + Send + Sync>;
 
+/// The name and the size of the text in a blob, or `None` if the blob is invalid.
+type Header = Option<(Arc<str>, usize)>;
+
 #[derive(Clone)]
 pub struct Names(Arc<Inner>);
 
 struct Inner {
     log: Log,
     key_pair: KeyPair,
-    /// The name and the text size in each blob that has been read, or `None` for an invalid blob.
-    /// The texts stay on flash.
-    headers: Mutex<BTreeMap<BlobRef, Option<(Arc<str>, usize)>>>,
+    /// Of each blob that has been read. The texts stay on flash.
+    headers: Mutex<BTreeMap<BlobRef, Header>>,
     former_names: Mutex<BTreeMap<String, FormerName>>,
     /// Held from the signing of an entry until it is on flash. `None` until the first command.
     budget: tokio::sync::Mutex<Option<budget::AuthorBudget>>,
