@@ -18,10 +18,8 @@ from bench.harness.lab_mesh import MODEL_PATH
 CASE_DIRECTORY = Path(__file__).parent / "known_issues"
 # These have `should_panic`, and run with the other Rust tests.
 RUST_TESTS = {
-    "W25": "colluding_origin_and_verifier_change_no_answer",
     "W63": "known_issue_mantissa_may_exceed_the_bounds_of_its_number",
     "S3": "known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box",
-    "S27": "known_issue_boxes_that_all_missed_a_revocation_give_the_revoked_box_nothing",
     "S29": "known_issue_handshake_just_before_a_crash_is_not_delivered_again",
     "P6": "known_issue_full_default_cache_on_a_slow_card_is_advertised_within_60_s_of_a_power_cut",
     "P7": "known_issue_mass_restart_stays_within_the_packet_budget",

@@ -17,5 +17,6 @@ A first attempt left late catalogs in four of 120 seeds, and was undone. When it
 
 Boxes that all missed a revocation, and reach no box that has it, serve the revoked box. Take the run in which the operator revoked nothing, and all else is equal: each of these boxes has the same disk, clock and packets in both runs, so it acts the same.
 To refuse in one it must refuse in both, that is whenever it reaches no quorum of the building. A revocation needs only three cards, so that quorum would be all members but two, and three boxes that are off would stop all sharing and all edits.
+With the [fixed quorum](../quorum.md), it would be a read quorum. Every part of a building that is cut off from it would then stop sharing, so this is a limit of the threat model.
 Certificates that expire would only bound the time, and need clocks and an operator who is always present.
 `known_issue_boxes_that_all_missed_a_revocation_give_the_revoked_box_nothing` shows this case, and is expected to fail.
