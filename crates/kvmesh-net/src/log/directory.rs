@@ -20,6 +20,7 @@ pub(crate) trait MemberDirectory: Send + Sync {
     /// The reachable neighbors, nearest first.
     fn list_nearby_peers(&self) -> Vec<NodeId>;
 
+    /// A box with few working links adds peers that it has recently heard.
     fn list_working_links(&self) -> Vec<Link>;
 
     fn is_link_selected(&self, peer: &NodeId) -> bool;

@@ -2,9 +2,10 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use kvmesh_control::links::iter_successors;
+use kvmesh_control::links::{NEARBY_LINK_COUNT, iter_successors};
 use kvmesh_control::reconcile::{Message, select_direct_peers};
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
@@ -21,6 +22,8 @@ use crate::transport::{PeerDirectory, Service};
 
 /// Covers the excluded side of a split building.
 const MAX_EXCLUDED_PEER_COUNT: usize = 1000;
+/// Covers two periodic comparisons.
+const RUNNING_PEER_PERIOD: Duration = Duration::from_secs(60);
 
 impl PeerDirectory for Mutex<State> {
     fn get_credential(&self) -> Bytes {
@@ -130,7 +133,18 @@ impl MemberDirectory for Mutex<State> {
             peer: *peer,
             is_nearby: table.is_nearby(peer),
         };
-        links.map(|(peer, _)| describe_link(peer)).collect()
+        let mut links: Vec<_> = links.map(|(peer, _)| describe_link(peer)).collect();
+        if links.len() < NEARBY_LINK_COUNT {
+            // While most boxes are off, the periodic comparisons find the only running ones.
+            let mut peers = table.peers.list_recent_senders(RUNNING_PEER_PERIOD);
+            peers.retain(|peer| links.iter().all(|link| link.peer != *peer));
+            let peers = peers.into_iter().take(NEARBY_LINK_COUNT);
+            links.extend(peers.map(|peer| Link {
+                peer,
+                is_nearby: true,
+            }));
+        }
+        links
     }
 
     fn is_link_selected(&self, peer: &NodeId) -> bool {
