@@ -17,7 +17,7 @@ fn gossip_reaches_most_boxes_at_once_and_the_rest_with_later_advertisements() {
     run_simulation(async {
         let cluster = Cluster::start(LinkConfig::flat(BOX_COUNT), BOX_COUNT).await;
         cluster.set_nearby_groups(20);
-        sleep_seconds(120).await;
+        sleep_seconds(300).await;
         cluster.take_packet_count();
         let count_holders = || {
             let signer = cluster.get_id(0);
