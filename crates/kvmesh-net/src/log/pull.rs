@@ -60,14 +60,25 @@ impl Log {
     /// those that it does not admit. That takes one round trip if the two are equal. Returns `None`
     /// after about 6 s of silence. The future may be dropped.
     pub async fn merge_with(&self, peer: NodeId) -> Option<PeerState> {
+        self.merge_since(peer, self.count_started_merges()).await
+    }
+
+    pub(super) fn count_started_merges(&self) -> u64 {
+        self.inner.merges.started_count.load(Ordering::Relaxed)
+    }
+
+    /// Like [`Self::merge_with`], but a voter's merge also counts if it began before this call, and
+    /// after [`Self::count_started_merges`] returned `first_number`.
+    pub(super) async fn merge_since(&self, peer: NodeId, first_number: u64) -> Option<PeerState> {
         if peer == self.local_id() {
             return Some(self.get_peer_state());
         }
         let merges = &self.inner.merges;
-        let earlier_count = merges.started_count.load(Ordering::Relaxed);
+        let earlier_count = self.count_started_merges();
         let _guard = merges.locks.lock_key(peer).await;
         if let Some(&(number, result)) = merges.results.lock().get(&peer)
-            && number >= earlier_count
+            && (number >= earlier_count
+                || (number >= first_number && result.is_some_and(|state| state.is_voter)))
         {
             return result;
         }

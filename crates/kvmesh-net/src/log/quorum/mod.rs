@@ -9,6 +9,7 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_log::quorum::{ActiveSets, Goal, NoQuorum};
 use kvmesh_log::sync::PeerState;
 use kvmesh_log::{EntryId, ZoneId};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use super::Log;
@@ -49,9 +50,19 @@ impl Log {
             max_other_box_count: MAX_READ_PEER_COUNT,
             ..QuorumOptions::new(Goal::Read, timeout)
         };
+        // On a lossy path, another caller's merge may succeed where this read's has failed. It must
+        // have begun after the sets were known, because a new member gets the log only then.
+        let round = Mutex::new((self.get_active_sets(), self.count_started_merges()));
+        let get_first_number = &|| {
+            let (sets, mut round) = (self.get_active_sets(), round.lock());
+            if round.0 != sets {
+                *round = (sets, self.count_started_merges());
+            }
+            round.1
+        };
         let merge_with = |peer| async move {
             match is_urgent {
-                true => self.merge_with(peer).await,
+                true => self.merge_since(peer, get_first_number()).await,
                 false => self.merge_in_background(peer).await,
             }
         };
