@@ -1,11 +1,15 @@
 //! Two small groups that reconnect while all other members are off.
 
+use std::time::Duration;
+
+use futures::future::join_all;
 use kvmesh_log::templates::TemplateEdit;
 use kvmesh_net::operator::fetch_snapshot;
 use kvmesh_sim::{LinkConfig, run_simulation};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep_until};
 
 use crate::cluster::{Cluster, has_template_text, sleep_seconds};
 
@@ -40,8 +44,9 @@ fn check_sparse_groups(box_count: usize, seed: u64) {
         };
         separate_groups(true);
         sleep_seconds(100).await;
-        // No group has a quorum, so its edit is saved but not confirmed.
-        for trial in indices.chunks(TRIAL_BOX_COUNT) {
+        // No set is named, so the three boxes of a group confirm its edit, if they find each other.
+        let reconnection_time = Instant::now() + Duration::from_secs(105);
+        let confirm_edit = async |trial: &[usize]| {
             let mesh = &cluster.meshes[trial[0]];
             let snapshot = fetch_snapshot(mesh).await.unwrap();
             let edit = TemplateEdit::Publish("new".into());
@@ -53,11 +58,18 @@ fn check_sparse_groups(box_count: usize, seed: u64) {
                 .append(&change.entries, &change.blobs)
                 .await
                 .unwrap();
-        }
-        sleep_seconds(105).await;
+            let ids: Vec<_> = change.entries.iter().map(|entry| entry.id()).collect();
+            mesh.log().confirm(&ids).await.is_ok()
+        };
+        let results = join_all(indices.chunks(TRIAL_BOX_COUNT).map(confirm_edit)).await;
+        sleep_until(reconnection_time).await;
+        let confirmed_trials = std::iter::zip(indices.chunks(TRIAL_BOX_COUNT), results)
+            .filter_map(|(trial, is_confirmed)| is_confirmed.then_some(trial));
+        let confirmed_indices = Vec::from_iter(confirmed_trials.flatten().copied());
+        assert!(2 * confirmed_indices.len() > indices.len());
         separate_groups(false);
         sleep_seconds(30).await;
-        for index in indices {
+        for index in confirmed_indices {
             let mesh = &cluster.meshes[index];
             // A box with a tripped circuit breaker searches no further, and marks its answers.
             if box_count >= 200 && mesh.is_isolated() {
