@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rayon::prelude::*;
+use rayon::ThreadPoolBuilder;
 use tokio::runtime::Runtime;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -87,6 +87,12 @@ impl Site {
             epoch: runtime.block_on(async { Instant::now() }),
             has_exact_cables: Arc::default(),
         };
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let zones_per_thread = runners.len().div_ceil(core_count);
+        let pool = ThreadPoolBuilder::new()
+            .num_threads(runners.len().div_ceil(zones_per_thread))
+            .build()
+            .expect("cannot start the threads of the zones");
         let mut future = std::pin::pin!(simulate(site.clone()));
         let mut end = Duration::ZERO;
         loop {
@@ -106,7 +112,18 @@ impl Site {
             let sent_packets: Vec<_> = if is_exact {
                 runners.iter_mut().map(run_window).collect()
             } else {
-                runners.par_iter_mut().map(run_window).collect()
+                // A zone stays on one thread, whose CPU cache and allocator have its memory.
+                let groups: Vec<_> = runners
+                    .chunks_mut(zones_per_thread)
+                    .map(Mutex::new)
+                    .collect();
+                pool.broadcast(|context| {
+                    groups[context.index()]
+                        .lock()
+                        .iter_mut()
+                        .flat_map(run_window)
+                        .collect()
+                })
             };
             for mut sent in sent_packets.into_iter().flatten() {
                 sent.arrival_time += latency - CABLE_LATENCY;
