@@ -86,6 +86,7 @@ Each file records one design decision: the problem, every option with its number
 ## APIs and packaging
 
 - [Request semantics](request-semantics.md)
+- [A grammar that never substitutes](output-grammar.md)
 - [The HTTP layer and the building view](http-and-dashboard.md)
 - [Home Assistant and Open WebUI themselves](real-applications.md)
 - [Paths, labels, hosts and addresses as users type them](typed-input.md)

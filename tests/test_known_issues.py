@@ -21,7 +21,6 @@ RUST_TESTS = {
     "L39": "known_issue_unused_computer_whose_key_was_copied_confirms_no_change_on_a_blank_card",
     "L40": "known_issue_repeated_naming_on_a_backup_outlasts_a_restart_and_an_unseen_withdrawal",
     "W25": "colluding_origin_and_verifier_change_no_answer",
-    "W63": "known_issue_mantissa_may_exceed_the_bounds_of_its_number",
     "S3": "known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box",
     "S27": "known_issue_boxes_that_all_missed_a_revocation_give_the_revoked_box_nothing",
     "S29": "known_issue_handshake_just_before_a_crash_is_not_delivered_again",

@@ -74,6 +74,29 @@ def test_invalid_output_is_an_error(echo_url: str, path: str, output: str, field
     assert "tool_calls" not in stream_text
 
 
+@pytest.mark.parametrize(
+    ("call", "expected_text"),
+    [
+        ('{"name": "cool", "arguments": {}}', 'at "/name": "cool" is not one of the offered tools ["heat"]'),
+        ('{"name": "heat", "celsius": 20}', 'the key "celsius" instead of "arguments"'),
+        ('{"name": "heat", "arguments": [20]}', 'at "/arguments": [20] is not an object'),
+        ('{"name": "heat", "arguments": {"celsius": 70}}', 'at "/celsius", by the rule "maximum": 70 is greater'),
+    ],
+)
+@pytest.mark.parametrize("is_streamed", [False, True])
+def test_invalid_call_is_explained(echo_url: str, path: str, call: str, expected_text: str, is_streamed: bool) -> None:
+    response = send_output(echo_url + path, f"<tool_call>{call}</tool_call>", tools=TOOLS, stream=is_streamed)
+    assert json.dumps(expected_text)[1:-1] in response.text and "tool_calls" not in response.text
+
+
+@pytest.mark.parametrize("is_tagged", [True, False])
+def test_undeclared_argument_passes_unless_it_is_forbidden(echo_url: str, path: str, is_tagged: bool) -> None:
+    output = format_call('{"area": "hall"}', is_tagged)
+    assert parse_response(send_output(echo_url + path, output, tools=TOOLS))[1] == [{"area": "hall"}]
+    tools = [{"function": {"name": "heat", "parameters": SCHEMA | {"additionalProperties": False}}}]
+    assert "tool_calls" not in send_output(echo_url + path, output, tools=tools).text
+
+
 @pytest.mark.parametrize("is_tagged", [True, False])
 @pytest.mark.parametrize("number", ["9400111899223197428490", "-0.12345678901234567891", "1e400"])
 def test_call_keeps_all_digits(echo_url: str, path: str, number: str, is_tagged: bool) -> None:

@@ -14,7 +14,7 @@ use rand::seq::IndexedMutRandom;
 use json_mutator::replace_json_value;
 use message_mutator::add_random_rules;
 pub use targets::mesh::list_intercepted_subjects;
-use targets::{answer, codec, files, formats, llama, member, mesh, requests, storage};
+use targets::{answer, codec, files, formats, grammar, llama, member, mesh, requests, storage};
 
 type Mutator = fn(&[u8], &mut StdRng) -> Option<Vec<u8>>;
 
@@ -47,6 +47,7 @@ pub const TARGETS: &[Target] = &[
         files::check_configuration_edits,
         replace_byte,
     ),
+    define_target("grammar", grammar::check_grammar, replace_json_value),
     define_target(
         "http_requests",
         requests::check_requests,

@@ -14,3 +14,13 @@
 The validator refuses `5e24` under `multipleOf: 10`, and an integer with an exponent under draft 4, so those get a 400 instead of a wrong number.
 
 **Tests.** `constrained_number_may_have_an_exponent_if_its_value_fits` failed before the fix. `known_issue_mantissa_may_exceed_the_bounds_of_its_number` shows the rest.
+
+## The rest, and the second fix
+
+The fault was much wider than its exponents. With bounds of 16 to 30, a request for 5 arrived as 30. 1500 became 150, and a telephone number lost all but its prefix.
+A value outside its schema can only become an error or another value, so the 400 that was rejected above is the only result that is never silent.
+
+**Fix.** [No number, free string or array is masked](../output-grammar.md), and `number_spellings.rs` is deleted.
+The grammar had also hidden that the validator takes `1234567890123456789.1` for an integer. Such a number is now refused if the schema has that type.
+
+**Tests.** `value_outside_its_schema_reaches_the_validator_unchanged`, `invalid_syntax_within_a_value_is_an_error` and `refused_delimiter_does_not_prolong_a_value`.

@@ -9,7 +9,6 @@ pub mod chat_template;
 mod coded_state;
 mod context_length;
 mod ffi;
-mod grammar;
 mod model_files;
 mod plain_text;
 mod probe;

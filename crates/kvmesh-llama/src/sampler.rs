@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use kvmesh_core::Token;
 use kvmesh_engine::EngineError::{self, Internal};
-use kvmesh_engine::Sampling;
+use kvmesh_engine::{GeneratedToken, OutputFormat, Sampling};
+use kvmesh_schema::{Grammar, TokenSampler};
 
 use crate::ffi::{SamplerChain, Weights};
-use crate::grammar::Grammar;
 
 pub struct Sampler {
     weights: Arc<Weights>,
@@ -20,20 +20,19 @@ pub struct Sampler {
 }
 
 impl Sampler {
-    pub fn new(
-        weights: Arc<Weights>,
-        sampling: &Sampling,
-        grammar: Option<Grammar>,
-    ) -> Result<Self, EngineError> {
+    pub fn new(weights: Arc<Weights>, sampling: &Sampling) -> Result<Self, EngineError> {
         sampling.validate()?;
         let vocabulary_size = weights.vocabulary_size();
         sampling.check_biased_tokens(vocabulary_size)?;
-        let chain = SamplerChain::new(sampling, vocabulary_size);
+        let Sampling { format, tools, .. } = sampling;
+        let grammar = (*format != OutputFormat::Text || !tools.is_empty())
+            .then(|| Grammar::new(format, tools, &sampling.answer_prefix))
+            .transpose()?;
         let mut suppressed_tokens = weights.list_suppressed_tokens();
         suppressed_tokens.sort_unstable();
         Ok(Self {
             weights,
-            chain,
+            chain: SamplerChain::new(sampling, vocabulary_size),
             logit_bias: sampling.logit_bias.clone(),
             suppressed_tokens,
             grammar,
@@ -41,40 +40,71 @@ impl Sampler {
     }
 
     /// Returns `None` at the end of the answer.
-    pub fn sample_token(&mut self, logits: &[f32]) -> Result<Option<Token>, EngineError> {
+    pub fn sample_token(&mut self, logits: &[f32]) -> Result<Option<GeneratedToken>, EngineError> {
         if logits.iter().any(|logit| logit.is_nan()) {
             return Err(Internal("the logits contain NaN".into()));
         }
-        let mask = match self
-            .grammar
-            .as_mut()
-            .map(Grammar::compute_mask)
-            .transpose()?
-        {
-            Some(None) => return Ok(None),
-            mask => mask.flatten(),
+        let mut distribution = Distribution {
+            weights: &self.weights,
+            chain: &mut self.chain,
+            logit_bias: &self.logit_bias,
+            suppressed_tokens: &self.suppressed_tokens,
+            logits,
         };
-        // The grammar has one end token, but a model may end its turn with another.
-        let can_end = (mask.as_ref().zip(self.weights.get_eos_token()))
-            .is_some_and(|(mask, eos_token)| mask.is_allowed(eos_token));
-        let candidates = (0..).zip(logits.iter().copied()).filter(|&(token, _)| {
-            mask.as_ref().is_none_or(|mask| mask.is_allowed(token))
-                || can_end && self.weights.is_end_of_answer(token)
-        });
-        let candidates =
-            candidates.filter(|(token, _)| self.suppressed_tokens.binary_search(token).is_err());
-        let add_bias =
-            |(token, logit)| (token, logit + self.logit_bias.get(&token).unwrap_or(&0.0));
-        let token = self
-            .chain
-            .select_token(candidates.map(add_bias))
-            .ok_or_else(|| Internal("no token can be sampled".into()))?;
-        if self.weights.is_end_of_answer(token) {
-            return Ok(None);
-        }
-        if let Some(grammar) = &mut self.grammar {
-            grammar.push_token(token);
-        }
-        Ok(Some(token))
+        let selection = match &mut self.grammar {
+            Some(grammar) => grammar.select_token(&mut distribution)?,
+            None => {
+                let token = distribution.sample_token(None)?;
+                distribution
+                    .get_token_bytes(token)
+                    .map(|text| (token, text))
+            }
+        };
+        Ok(selection.map(|(token, text)| {
+            self.chain.record_token(token);
+            let control_text = self.weights.get_answer_bytes(token).is_empty().then(|| {
+                String::from_utf8_lossy(&self.weights.get_token_bytes(token, true)).into_owned()
+            });
+            GeneratedToken {
+                token,
+                text: text.into(),
+                control_text,
+            }
+        }))
+    }
+}
+
+/// Of the next token.
+struct Distribution<'a> {
+    weights: &'a Weights,
+    chain: &'a mut SamplerChain,
+    logit_bias: &'a BTreeMap<Token, f32>,
+    suppressed_tokens: &'a [Token],
+    logits: &'a [f32],
+}
+
+impl TokenSampler for Distribution<'_> {
+    fn count_tokens(&self) -> usize {
+        self.logits.len()
+    }
+
+    fn get_token_bytes(&self, token: Token) -> Option<Vec<u8>> {
+        (!self.weights.is_end_of_answer(token)).then(|| self.weights.get_answer_bytes(token))
+    }
+
+    fn sample_token(&mut self, candidates: Option<&[Token]>) -> Result<Token, EngineError> {
+        let attach_logit = |token: Token| {
+            let bias = self.logit_bias.get(&token).unwrap_or(&0.0);
+            let is_suppressed = self.suppressed_tokens.binary_search(&token).is_ok();
+            (!is_suppressed).then(|| (token, self.logits[token as usize] + bias))
+        };
+        let all_tokens = 0..self.logits.len() as Token;
+        let token = match candidates {
+            Some(tokens) => self
+                .chain
+                .select_token(tokens.iter().copied().filter_map(attach_logit)),
+            None => self.chain.select_token(all_tokens.filter_map(attach_logit)),
+        };
+        token.ok_or_else(|| Internal("no token can be sampled".into()))
     }
 }

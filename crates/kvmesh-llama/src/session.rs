@@ -17,7 +17,6 @@ use tokio_util::sync::CancellationToken;
 use crate::StateFormat;
 use crate::coded_state::{BatchEncoder, CodedState};
 use crate::ffi::{Context, DecodeOutcome, Weights};
-use crate::grammar::GrammarCompiler;
 use crate::sampler::Sampler;
 use crate::state_layout::{Slice, StateLayout, create_slice, is_finite_f16_slice};
 
@@ -47,7 +46,6 @@ pub struct LlamaSession {
     /// `None` if the state cannot be split by position.
     layout: Option<StateLayout>,
     coded_state: Option<CodedState>,
-    grammar_compiler: GrammarCompiler,
     sampler: Option<Sampler>,
     /// Returned by `generate_token`, and not yet in the cache.
     pending_token: Option<Token>,
@@ -80,7 +78,6 @@ impl LlamaSession {
         })?;
         Ok(Self {
             context,
-            grammar_compiler: GrammarCompiler::new(weights.clone()),
             weights,
             state_format,
             min_batch_tokens,
@@ -359,8 +356,7 @@ impl LlamaSession {
     pub fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {
         self.pending_token = None;
         self.sampler = None;
-        let grammar = self.grammar_compiler.compile_grammar(sampling)?;
-        self.sampler = Some(Sampler::new(self.weights.clone(), sampling, grammar)?);
+        self.sampler = Some(Sampler::new(self.weights.clone(), sampling)?);
         Ok(())
     }
 
@@ -376,18 +372,9 @@ impl LlamaSession {
                 "generate_token requires set_sampling and a completed prefill".into(),
             ));
         };
-        self.pending_token = sampler.sample_token(logits)?;
-        Ok(self.pending_token.map(|token| {
-            let text = self.weights.get_answer_bytes(token);
-            let control_text = text.is_empty().then(|| {
-                String::from_utf8_lossy(&self.weights.get_token_bytes(token, true)).into_owned()
-            });
-            GeneratedToken {
-                token,
-                text: text.into(),
-                control_text,
-            }
-        }))
+        let generated = sampler.sample_token(logits)?;
+        self.pending_token = generated.as_ref().map(|generated| generated.token);
+        Ok(generated)
     }
 
     pub fn append_generated_token(&mut self, token: Token) -> Result<(), EngineError> {

@@ -1,15 +1,29 @@
-//! Makes the validator read a schema as the grammar compiler does.
+//! Makes the validator read schemas as clients write them, including OpenAPI's dialect.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
+use jsonschema::formats::{is_valid_date, is_valid_time};
 use jsonschema::{Keyword, PatternOptions, PatternSyntax, ValidationError, ValidationOptions};
 use llguidance::derivre::{Regex, RegexAst};
-use serde_json::{Value, json};
+use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
+use serde_json::{Map, Value, json};
 
 use crate::patterns::{compile_regex, translate_pattern};
-use crate::schema_size::encode_reference;
+
+/// Generators put these into a `$ref` unencoded, as they do non-ASCII characters.
+const INVALID_IN_FRAGMENT: &AsciiSet = &CONTROLS
+    .add(b' ')
+    .add(b'[')
+    .add(b']')
+    .add(b'<')
+    .add(b'>')
+    .add(b'|');
+/// The keywords that can refuse null, and have no list of alternatives to which it can be added.
+const NULL_REFUSING_KEYWORDS: [&str; 8] = [
+    "const", "$ref", "allOf", "oneOf", "not", "if", "then", "else",
+];
 
 /// For a schema that [`normalize_keywords`] has rewritten. The validator sets `has_long_dividend`
 /// when it applies `multipleOf` to a number beyond 64 bits.
@@ -21,17 +35,38 @@ pub fn create_options<'a>(has_long_dividend: Arc<AtomicBool>) -> ValidationOptio
             has_long_dividend: has_long_dividend.clone(),
         }))
     });
-    options.with_keyword("pattern", |_, pattern, _| {
-        let ast = pattern
-            .as_str()
-            .map(|text| RegexAst::SearchRegex(text.into()));
-        Ok(Box::new(match ast.as_ref().and_then(compile_regex) {
-            Some(regex) => Pattern::Lazy(Box::new(regex.into())),
-            None => {
-                Pattern::Backtracking(create_base_options().build(&json!({"pattern": pattern}))?)
-            }
+    let options = options
+        .with_format("time", is_time)
+        .with_format("date-time", |text: &str| {
+            text.split_once(['T', 't'])
+                .is_some_and(|(date, time)| is_valid_date(date) && is_time(time))
+        });
+    options.with_keyword("pattern", |_, original, _| {
+        let pattern = original.as_str().map(translate_pattern);
+        let ast = pattern.clone().map(RegexAst::SearchRegex);
+        let engine = match ast.as_ref().and_then(compile_regex) {
+            Some(regex) => PatternEngine::Lazy(Box::new(regex.into())),
+            None => PatternEngine::Backtracking(
+                create_base_options().build(&json!({"pattern": pattern}))?,
+            ),
+        };
+        Ok(Box::new(Pattern {
+            engine,
+            original: original.clone(),
         }))
     })
+}
+
+/// Also accepts a local time, and one without seconds. The model knows no offset.
+fn is_time(text: &str) -> bool {
+    let (clock, offset) = text.split_at(text.find(['Z', 'z', '+', '-']).unwrap_or(text.len()));
+    let seconds = if clock.len() == "00:00".len() {
+        ":00"
+    } else {
+        ""
+    };
+    let offset = if offset.is_empty() { "Z" } else { offset };
+    is_valid_time(&format!("{clock}{seconds}{offset}"))
 }
 
 fn create_base_options<'a>() -> ValidationOptions<'a> {
@@ -60,8 +95,13 @@ impl<'i> Keyword<'i> for MultipleOf {
     }
 }
 
-enum Pattern {
-    /// The grammar's engine. The validator's own takes tens of MB for `\p{L}{1,255}`.
+struct Pattern {
+    engine: PatternEngine,
+    original: Value,
+}
+
+enum PatternEngine {
+    /// The validator's own engine takes tens of MB for `\p{L}{1,255}`.
     Lazy(Box<Mutex<Regex>>),
     /// For lookaround and backreferences.
     Backtracking(jsonschema::Validator),
@@ -72,16 +112,17 @@ impl<'i> Keyword<'i> for Pattern {
         match self.is_valid(instance) {
             true => Ok(()),
             false => Err(ValidationError::custom(format!(
-                "{instance} does not match its pattern"
+                "{instance} does not match {}",
+                self.original
             ))),
         }
     }
 
     fn is_valid(&self, instance: &'i Value) -> bool {
-        match self {
-            Self::Lazy(regex) => (instance.as_str())
+        match &self.engine {
+            PatternEngine::Lazy(regex) => (instance.as_str())
                 .is_none_or(|text| regex.lock().is_ok_and(|mut regex| regex.is_match(text))),
-            Self::Backtracking(validator) => validator.is_valid(instance),
+            PatternEngine::Backtracking(validator) => validator.is_valid(instance),
         }
     }
 }
@@ -92,7 +133,6 @@ pub fn normalize_keywords(schema: &mut Value) {
         Value::Array(schemas) => return schemas.iter_mut().for_each(normalize_keywords),
         _ => return,
     };
-    encode_reference(fields);
     // Draft 3 has `required` on a property.
     fields.retain(|keyword, value| keyword != "required" || !value.is_boolean());
     for (keyword, value) in fields.iter_mut() {
@@ -103,8 +143,9 @@ pub fn normalize_keywords(schema: &mut Value) {
                 let mut seen_names = BTreeSet::new();
                 names.retain(|name| seen_names.insert(name.to_string()));
             }
-            ("pattern", Value::String(pattern)) => *pattern = translate_pattern(pattern),
-            ("$ref", Value::String(pointer)) => *pointer = pointer.replace("/oneOf/", "/anyOf/"),
+            ("$ref", Value::String(reference)) => {
+                *reference = utf8_percent_encode(reference, INVALID_IN_FRAGMENT).to_string();
+            }
             ("patternProperties", Value::Object(schemas)) => {
                 schemas.values_mut().for_each(normalize_keywords);
                 let entries = std::mem::take(schemas).into_iter();
@@ -120,11 +161,36 @@ pub fn normalize_keywords(schema: &mut Value) {
             (_, value) => normalize_keywords(value),
         }
     }
-    if let Some(branches) = fields.shift_remove("oneOf") {
-        if !fields.contains_key("anyOf") {
-            fields.insert("anyOf".into(), branches);
-        } else if let Value::Array(operands) = fields.entry("allOf").or_insert(json!([])) {
-            operands.push(json!({"anyOf": branches}));
+    if fields.get("nullable") == Some(&Value::Bool(true)) {
+        allow_null(fields);
+    }
+}
+
+/// Moves as few of a subschema's `fields` as possible, because a `$ref` may point into them.
+fn allow_null(fields: &mut Map<String, Value>) {
+    if let Some(name @ Value::String(_)) = fields.get_mut("type") {
+        *name = json!([name]);
+    }
+    let null_schema = json!({"type": "null"});
+    for (keyword, alternative) in [
+        ("type", &json!("null")),
+        ("enum", &Value::Null),
+        ("anyOf", &null_schema),
+    ] {
+        if let Some(Value::Array(alternatives)) = fields.get_mut(keyword)
+            && !alternatives.contains(alternative)
+        {
+            alternatives.push(alternative.clone());
         }
+    }
+    let moved_fields: Map<_, _> = NULL_REFUSING_KEYWORDS
+        .into_iter()
+        .filter_map(|keyword| fields.shift_remove_entry(keyword))
+        .collect();
+    if !moved_fields.is_empty() {
+        fields.insert(
+            "allOf".into(),
+            json!([{"anyOf": [moved_fields, null_schema]}]),
+        );
     }
 }

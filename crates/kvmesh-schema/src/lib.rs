@@ -1,32 +1,26 @@
-//! Compiles clients' JSON schemas into grammars, and validates output against them.
+//! Guides a model by its client's JSON schemas, and validates its output against them.
 //!
-//! No estimate bounds what the libraries do with a schema, so all such work runs in a
-//! [`SchemaProcess`], whose memory, stack and CPU time the kernel limits.
+//! No estimate bounds what the validator's libraries do with a schema, so they run in a
+//! [`SchemaProcess`], whose memory, stack and CPU time the kernel limits. A [`Grammar`] has its own bounds.
 
 mod child;
 mod dialect;
-mod escapes;
 mod grammar;
 mod limits;
-mod number_spellings;
 mod numbers;
 mod patterns;
 mod process;
 mod protocol;
 mod queue;
-mod schema_defaults;
-mod schema_size;
 mod validation;
 
 use kvmesh_engine::EngineError;
 
-pub use grammar::{INVALID_PREFIX_MESSAGE, TokenMask, format_grammar};
+pub use grammar::{Grammar, TokenSampler};
 pub use numbers::replace_inexact_numbers;
 pub use process::SchemaProcess;
-pub use protocol::PreparedSchema;
 pub use queue::ProcessQueue;
-pub use schema_size::{check_expanded_size, check_node_count, count_values};
-pub use validation::has_repeated_key;
+pub use validation::{count_values, has_repeated_key};
 
 #[derive(Debug, thiserror::Error)]
 pub enum SchemaError {
@@ -49,4 +43,11 @@ impl SchemaError {
             _ => EngineError::InvalidRequest(format!("{subject}: unsupported JSON schema: {self}")),
         }
     }
+}
+
+/// Not a server error, which clients would retry with the same result.
+pub fn reject_output(subject: &str, violation: &str) -> EngineError {
+    EngineError::InvalidRequest(format!(
+        "the model's {subject} does not fit the requested schema ({violation}); change the prompt, the schema or the temperature"
+    ))
 }

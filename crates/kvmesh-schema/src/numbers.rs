@@ -53,7 +53,15 @@ pub fn find_enclosing_floats(number: &str) -> [f64; 2] {
     [nearest, magnitude.copysign(nearest)].map(|float| float.clamp(f64::MIN, f64::MAX))
 }
 
-pub fn is_number_byte(byte: &&u8) -> bool {
+/// Whether `number` has a fraction, although the floats near it are all integers.
+pub fn has_lost_fraction(number: &str) -> bool {
+    let [nearest, other] = find_enclosing_floats(number).map(f64::abs);
+    let magnitude = nearest.min(other);
+    magnitude >= 1.0 / f64::EPSILON
+        && extract_significant_digits(number).len() > format!("{magnitude:.0}").len()
+}
+
+fn is_number_byte(byte: &&u8) -> bool {
     b"+-.0123456789Ee".contains(byte)
 }
 
@@ -61,7 +69,7 @@ pub fn is_integer_literal(number: &str) -> bool {
     !number.contains(['.', 'e', 'E'])
 }
 
-pub fn is_inexact(number: &str) -> bool {
+fn is_inexact(number: &str) -> bool {
     let Ok(float) = number.parse::<f64>() else {
         return false;
     };

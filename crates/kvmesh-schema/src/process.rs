@@ -7,13 +7,12 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
-use kvmesh_core::Token;
 use serde::de::DeserializeOwned;
 use tokio_util::sync::CancellationToken;
 
+use crate::SchemaError;
 use crate::child::ROLE_VARIABLE;
 use crate::protocol::{Request, read_message, write_message};
-use crate::{PreparedSchema, SchemaError, TokenMask};
 
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// For a process that uses no CPU time, because it is stopped or waits for the card.
@@ -34,38 +33,6 @@ impl SchemaProcess {
             connection: None,
             cancellation,
         }
-    }
-
-    /// Checks the size of a client's `schema`, and applies the defaults.
-    pub fn prepare_schema(&mut self, schema: &str) -> Result<PreparedSchema, SchemaError> {
-        self.send_request(Request::PrepareSchema(schema.into()))
-    }
-
-    /// A token without bytes is special. The initial vocabulary has one token per byte.
-    pub fn load_vocabulary(
-        &mut self,
-        token_bytes: Vec<Vec<u8>>,
-        eos_token: Token,
-    ) -> Result<(), SchemaError> {
-        self.send_request(Request::LoadVocabulary {
-            token_bytes,
-            eos_token,
-        })
-    }
-
-    /// `source` is from [`crate::format_grammar`].
-    pub fn compile_grammar(&mut self, source: &str) -> Result<(), SchemaError> {
-        self.send_request(Request::CompileGrammar(source.into()))
-    }
-
-    /// Resets the compiled grammar, and returns whether it accepts `prefix`.
-    pub fn start_answer(&mut self, prefix: &str) -> Result<bool, SchemaError> {
-        self.send_request(Request::StartAnswer(prefix.into()))
-    }
-
-    /// Appends `tokens` to the answer. Returns the allowed next tokens, or `None` if it must end.
-    pub fn compute_mask(&mut self, tokens: &[Token]) -> Result<Option<TokenMask>, SchemaError> {
-        self.send_request(Request::ComputeMask(tokens.into()))
     }
 
     pub fn load_validator(&mut self, schema: &str) -> Result<(), SchemaError> {

@@ -2,30 +2,14 @@
 
 use std::io::{self, Read, Write};
 
-use kvmesh_core::Token;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// One variant per method of [`crate::SchemaProcess`]. The reply is a `Result<_, String>`.
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    PrepareSchema(String),
-    LoadVocabulary {
-        token_bytes: Vec<Vec<u8>>,
-        eos_token: Token,
-    },
-    CompileGrammar(String),
-    StartAnswer(String),
-    ComputeMask(Vec<Token>),
     LoadValidator(String),
     FindViolation(String),
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct PreparedSchema {
-    /// As the grammar compiler must read it.
-    pub json: String,
-    pub node_count: f64,
 }
 
 pub fn write_message(mut writer: impl Write, message: &impl Serialize) -> io::Result<()> {

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use jsonschema::{Draft, Registry};
+use jsonschema::error::ValidationErrorKind;
+use jsonschema::{Draft, Registry, ValidationError};
 use serde_json::{Value, json};
 
 use crate::dialect::{create_options, normalize_keywords};
-use crate::numbers::{find_enclosing_floats, is_integer_literal, replace_inexact_numbers};
-use crate::schema_size::count_values;
+use crate::numbers::{
+    find_enclosing_floats, has_lost_fraction, is_integer_literal, replace_inexact_numbers,
+};
 
 const SCHEMA_URI: &str = "https://kvmesh.invalid/schema";
 /// A message quotes the value and the schema, which can both be long.
@@ -17,10 +19,14 @@ const MAX_MESSAGE_CHARACTERS: usize = 300;
 pub struct Validator {
     inner: jsonschema::Validator,
     has_long_dividend: Arc<AtomicBool>,
+    has_integer_type: bool,
 }
 
-/// Like the grammar compiler, it accepts draft 4's boolean bounds without `$schema`.
+/// Accepts draft 4's boolean bounds without `$schema`.
 pub fn create_validator(mut schema: Value) -> Result<Validator, String> {
+    if !schema.is_object() {
+        return Err("it is not an object".into());
+    }
     let declared_draft = match Draft::default().detect(&schema) {
         Draft::Unknown => Draft::default(),
         draft => draft,
@@ -47,8 +53,23 @@ pub fn create_validator(mut schema: Value) -> Result<Validator, String> {
         .or_else(|error| build_validator(Draft::Draft4).or(Err(error)))?;
     Ok(Validator {
         inner,
+        has_integer_type: schema.to_string().contains(r#""integer""#),
         has_long_dividend,
     })
+}
+
+/// Counts without parsing. An empty array or object counts twice.
+pub fn count_values(json: &[u8]) -> usize {
+    let (mut bytes, mut is_in_string, mut value_count) = (json.iter(), false, 1);
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => is_in_string = !is_in_string,
+            b'\\' => _ = bytes.next(),
+            b',' | b'[' | b'{' if !is_in_string => value_count += 1,
+            _ => {}
+        }
+    }
+    value_count
 }
 
 /// `value` is parsed from `json`, and so has only the last entry of each key.
@@ -58,10 +79,19 @@ pub fn has_repeated_key(json: &str, value: &Value) -> bool {
 
 pub fn find_violation(validator: &Validator, json: &str) -> Option<String> {
     let mut has_long_integer = false;
+    let mut long_fraction = None;
     replace_inexact_numbers(json, |number| {
         has_long_integer |= is_integer_literal(number);
+        if has_lost_fraction(number) {
+            long_fraction = Some(number.to_owned());
+        }
         String::new()
     });
+    if let Some(number) = long_fraction.filter(|_| validator.has_integer_type) {
+        return Some(shorten_message(format!(
+            "the type integer cannot be checked for {number}"
+        )));
+    }
     let validate_json = |json: &str| match serde_json::from_str(json) {
         Err(error) => Some(format!("it is not valid JSON: {error}")),
         Ok(value) if has_repeated_key(json, &value) => Some("an object repeats a key".into()),
@@ -69,7 +99,7 @@ pub fn find_violation(validator: &Validator, json: &str) -> Option<String> {
             .inner
             .validate(&value)
             .err()
-            .map(|error| shorten_message(format!("at \"{}\": {error}", error.instance_path()))),
+            .map(|error| describe_error(&error)),
     };
     // The validator rounds a number that has too many digits. A bound holds for the exact number
     // if it holds for the floats on both sides.
@@ -82,6 +112,27 @@ pub fn find_violation(validator: &Validator, json: &str) -> Option<String> {
         return Some("multipleOf cannot be checked for an integer beyond 64 bits".into());
     }
     violation
+}
+
+/// Names the path, the rule and the value. Of a union, it describes the only branch that has the
+/// value's type, as for an optional number that is out of range.
+fn describe_error(error: &ValidationError) -> String {
+    if let ValidationErrorKind::AnyOf { context } | ValidationErrorKind::OneOfNotValid { context } =
+        error.kind()
+    {
+        let is_other_type = |cause: &ValidationError| {
+            matches!(cause.kind(), ValidationErrorKind::Type { .. })
+                && cause.instance_path() == error.instance_path()
+        };
+        let mut branches = context
+            .iter()
+            .filter(|causes| !causes.iter().any(is_other_type));
+        if let (Some([cause, ..]), None) = (branches.next().map(Vec::as_slice), branches.next()) {
+            return describe_error(cause);
+        }
+    }
+    let (path, keyword) = (error.instance_path(), error.kind().keyword());
+    shorten_message(format!("at \"{path}\", by the rule \"{keyword}\": {error}"))
 }
 
 fn shorten_message(message: impl std::fmt::Display) -> String {

@@ -28,7 +28,6 @@ mod wifi;
 pub use api::{Shutdown, create_router};
 pub use cli::{run_main, run_main_from};
 pub use commands::config::apply_assignments;
-pub use kvmesh_schema::check_expanded_size;
 pub use model::load_model;
 pub use serve::Customization;
 pub use status::grant::Grant;

@@ -19,9 +19,9 @@ pub fn check_answer_text(input: &[u8]) {
     };
 
     let events = parse(usize::MAX, &[]);
-    let text = match &events[..] {
-        [] => "",
-        [AnswerEvent::Text(text)] => text,
+    let text = match events.as_deref() {
+        Some([]) => "",
+        Some([AnswerEvent::Text(text)]) => text,
         _ => panic!("without tools, the events are {events:?}"),
     };
     if let Ok(output) = str::from_utf8(output) {
@@ -51,24 +51,24 @@ pub fn check_answer_text(input: &[u8]) {
     }
 }
 
-/// Returns the events with adjacent texts joined.
+/// Returns the events with adjacent texts joined, or `None` for an invalid call.
 fn parse_output(
     output: &[u8],
     token_bytes: usize,
     stop_sequences: &[String],
     tool_names: &[&str],
-) -> Vec<AnswerEvent> {
+) -> Option<Vec<AnswerEvent>> {
     let mut assembler = TextAssembler::new(stop_sequences.to_vec());
     let mut parser = ToolCallParser::new(tool_names.iter().copied().map(Into::into).collect());
     let mut events = Vec::new();
     for token in output.chunks(token_bytes) {
-        events.extend(parser.push_text(&assembler.push_bytes(token)));
+        events.extend(parser.push_text(&assembler.push_bytes(token)).ok()?);
         if assembler.is_stopped() {
             break;
         }
     }
-    events.extend(parser.push_text(&assembler.take_remainder()));
-    events.extend(parser.take_remainder());
+    events.extend(parser.push_text(&assembler.take_remainder()).ok()?);
+    events.extend(parser.take_remainder().ok()?);
     events.dedup_by(|next, previous| match (previous, next) {
         (AnswerEvent::Text(previous), AnswerEvent::Text(next)) => {
             previous.push_str(next);
@@ -76,5 +76,5 @@ fn parse_output(
         }
         _ => false,
     });
-    events
+    Some(events)
 }

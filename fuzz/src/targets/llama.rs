@@ -157,9 +157,6 @@ pub fn check_json_schema(input: &[u8]) {
     let Ok(schema) = serde_json::from_slice(input) else {
         return;
     };
-    if kvmesh::check_expanded_size(&schema).is_err() {
-        return;
-    }
     let sampling = Sampling {
         format: OutputFormat::JsonSchema(schema),
         ..Sampling::default()

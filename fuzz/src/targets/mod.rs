@@ -2,6 +2,7 @@ pub mod answer;
 pub mod codec;
 pub mod files;
 pub mod formats;
+pub mod grammar;
 pub mod llama;
 pub mod member;
 pub mod mesh;

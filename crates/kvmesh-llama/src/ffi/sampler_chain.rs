@@ -59,7 +59,7 @@ impl SamplerChain {
         }
     }
 
-    /// Selects one of `candidates` (token and logit) and records it for the penalties.
+    /// Selects one of `candidates` (token and logit).
     pub fn select_token(
         &mut self,
         candidates: impl Iterator<Item = (Token, f32)>,
@@ -86,10 +86,14 @@ impl SamplerChain {
             let index = usize::try_from(array.selected)
                 .ok()
                 .filter(|&index| index < array.size)?;
-            let token = (*array.data.add(index)).id;
-            sys::llama_sampler_accept(self.chain, token);
-            Some(token as Token)
+            Some((*array.data.add(index)).id as Token)
         }
+    }
+
+    /// Counts `token` for the penalties.
+    pub fn record_token(&mut self, token: Token) {
+        // SAFETY: the chain is valid, and its samplers accept any token.
+        unsafe { sys::llama_sampler_accept(self.chain, token as i32) }
     }
 }
 

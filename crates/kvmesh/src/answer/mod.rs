@@ -11,13 +11,13 @@ use std::time::{Duration, Instant};
 use futures::{Stream, stream};
 use kvmesh_engine::{EngineError, PromptChange};
 use kvmesh_node::{Completion, CompletionEvent, FinishReason, TokenSources};
+use kvmesh_schema::reject_output;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::status::waits::{Wait, WaitTimer};
 pub use repetition::RepetitionDetector;
 pub use text::TextAssembler;
 pub use tool_calls::{GeneratedCall, ToolCallParser, create_tool_call, quote_number};
-use validation::reject_output;
 pub use validation::{AnswerRule, OutputRules, OutputValidator, ToolRule};
 
 #[derive(Debug, PartialEq)]
@@ -204,7 +204,7 @@ impl Answer {
     /// `text` is what the assembler released after the token with `bytes`.
     async fn handle_token(&mut self, bytes: &[u8], text: &str) -> Result<(), EngineError> {
         self.completion_tokens += 1;
-        let events = self.parser.push_text(text);
+        let events = self.parser.push_text(text)?;
         self.queue_events(events).await?;
         if self.assembler.is_stopped() {
             self.finish_generation(match self.parser.has_incomplete_call() {
@@ -227,8 +227,7 @@ impl Answer {
             match &event {
                 AnswerEvent::Text(text) => self.validator.answer_text += text,
                 AnswerEvent::ToolCall(call) => {
-                    if let Some(violation) = self.validator.find_call_violation(call, false).await?
-                    {
+                    if let Some(violation) = self.validator.find_call_violation(call).await? {
                         return Err(reject_output(
                             &format!("call of {:?}", call.name),
                             &violation,
@@ -245,21 +244,16 @@ impl Answer {
 
     async fn finish_generation(&mut self, finish_reason: FinishReason) -> Result<(), EngineError> {
         self.completion = None;
-        let events = self.parser.push_text(&self.assembler.take_remainder());
+        let events = self.parser.push_text(&self.assembler.take_remainder())?;
         self.queue_events(events).await?;
         // JSON that only resembles a call is an ordinary answer.
         for call in self.parser.parse_bare_calls().unwrap_or_default() {
-            if self
-                .validator
-                .find_call_violation(&call, true)
-                .await?
-                .is_some()
-            {
+            if self.validator.find_call_violation(&call).await?.is_some() {
                 self.parser.reject_bare_calls();
                 break;
             }
         }
-        let events = self.parser.take_remainder();
+        let events = self.parser.take_remainder()?;
         self.queue_events(events).await?;
         if finish_reason == FinishReason::Stop && !self.has_call {
             self.validator.check_answer().await?;

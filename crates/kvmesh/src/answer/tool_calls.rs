@@ -1,11 +1,12 @@
 //! Recognizes tool calls in a model's output: `<tool_call>{json}</tool_call>` anywhere, or a
-//! whole answer of bare JSON. Output that is not a valid call of an offered tool stays text.
+//! whole answer of bare JSON. A tagged JSON object that is no call of an offered tool is an
+//! error. All other output stays text.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
-use kvmesh_engine::{OutputFormat, Sampling, ToolCall};
-use kvmesh_schema::{has_repeated_key, replace_inexact_numbers};
+use kvmesh_engine::{EngineError, OutputFormat, Sampling, ToolCall};
+use kvmesh_schema::{has_repeated_key, reject_output, replace_inexact_numbers};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
@@ -14,8 +15,14 @@ use super::text::find_partial_match;
 
 const OPENING_TAG: &str = ToolCall::OPENING_TAG;
 const CLOSING_TAG: &str = ToolCall::CLOSING_TAG;
-/// An object with any other key is data, such as a tool's echoed definition.
-const CALL_KEYS: [&str; 5] = ["name", "arguments", "parameters", "type", "id"];
+/// In a call without `arguments`, any other key may be a misplaced argument, or part of a tool's
+/// echoed definition.
+const CALL_KEYS: [&str; 4] = ["name", "parameters", "type", "id"];
+
+/// Of the example call in the prompt of a model whose chat template has no tools.
+const EXAMPLE_NAME_JSON: &str = r#""function name""#;
+
+type CallFields<'a> = BTreeMap<String, &'a RawValue>;
 
 #[derive(Debug, PartialEq)]
 pub struct GeneratedCall {
@@ -58,22 +65,23 @@ impl ToolCallParser {
             has_json_format: matches!(format, OutputFormat::Json | OutputFormat::JsonSchema(_)),
             ..Self::new(tools.iter().map(|tool| tool.name.clone()).collect())
         };
-        parser.push_text(&sampling.answer_prefix);
+        // An invalid call stays in the buffer, and fails the answer at its first token.
+        let _ = parser.push_text(&sampling.answer_prefix);
         parser.prefix_bytes = parser.buffered_text.len();
         parser
     }
 
-    pub fn push_text(&mut self, text: &str) -> Vec<AnswerEvent> {
+    pub fn push_text(&mut self, text: &str) -> Result<Vec<AnswerEvent>, EngineError> {
         self.buffered_text += text;
         let mut events = Vec::new();
         if !self.has_output && !self.tool_names.is_empty() {
             match self.buffered_text.trim_start().chars().next() {
-                None => return events,
+                None => return Ok(events),
                 Some('{' | '[')
                     if self.accepts_bare_calls
                         && (self.has_json_format || !self.buffered_text.contains(OPENING_TAG)) =>
                 {
-                    return events;
+                    return Ok(events);
                 }
                 Some(first) if self.has_json_format && !OPENING_TAG.starts_with(first) => {
                     self.tool_names.clear();
@@ -83,13 +91,15 @@ impl ToolCallParser {
         }
         if self.tool_names.is_empty() {
             self.emit_text(self.buffered_text.len(), &mut events);
-            return events;
+            return Ok(events);
         }
         while let Some(start) = self.buffered_text.find(OPENING_TAG) {
             self.emit_text(start, &mut events);
-            let Some((call, end)) = self.find_tagged_call() else {
-                return events;
+            let Some(end) = self.find_closing_tag() else {
+                return Ok(events);
             };
+            let call = self.parse_tagged_call(&self.buffered_text[OPENING_TAG.len()..end])?;
+            let end = end + CLOSING_TAG.len();
             match call {
                 Some(call) => {
                     events.push(AnswerEvent::ToolCall(call));
@@ -105,14 +115,14 @@ impl ToolCallParser {
             find_partial_match(&self.buffered_text, OPENING_TAG),
             &mut events,
         );
-        events
+        Ok(events)
     }
 
     /// Resolves the buffered output at the end of an answer.
-    pub fn take_remainder(&mut self) -> Vec<AnswerEvent> {
+    pub fn take_remainder(&mut self) -> Result<Vec<AnswerEvent>, EngineError> {
         let calls = match self.buffered_text.strip_prefix(OPENING_TAG) {
             // Models often end the answer without the closing tag.
-            Some(text) => self.convert_call(text).map(|call| vec![call]),
+            Some(text) => self.parse_tagged_call(text)?.map(|call| vec![call]),
             None => self.parse_bare_calls(),
         };
         let mut events = Vec::new();
@@ -120,27 +130,23 @@ impl ToolCallParser {
             Some(calls) => events.extend(calls.into_iter().map(AnswerEvent::ToolCall)),
             None => self.emit_text(self.buffered_text.len(), &mut events),
         }
-        events
+        Ok(events)
     }
 
-    /// Returns the call at the buffer's start, if valid, and its end. `None` means incomplete.
-    fn find_tagged_call(&self) -> Option<(Option<GeneratedCall>, usize)> {
-        self.buffered_text
-            .match_indices(CLOSING_TAG)
-            .find_map(|(index, _)| {
-                let json = &self.buffered_text[OPENING_TAG.len()..index];
-                match serde_json::from_str::<&RawValue>(json) {
-                    // The tag may be inside a JSON string.
-                    Err(error) if error.is_eof() => None,
-                    _ => Some((self.convert_call(json), index + CLOSING_TAG.len())),
-                }
-            })
+    /// Returns the index of the tag that closes the one at the buffer's start.
+    fn find_closing_tag(&self) -> Option<usize> {
+        let tags = self.buffered_text.match_indices(CLOSING_TAG);
+        tags.map(|(index, _)| index).find(|&index| {
+            let json = &self.buffered_text[OPENING_TAG.len()..index];
+            // The tag may be inside a JSON string.
+            !serde_json::from_str::<&RawValue>(json).is_err_and(|error| error.is_eof())
+        })
     }
 
     /// Whether the output ends inside a tagged call's JSON.
     pub fn has_incomplete_call(&self) -> bool {
-        (self.buffered_text.strip_prefix(OPENING_TAG))
-            .is_some_and(|json| self.convert_call(json).is_none())
+        let json = self.buffered_text.strip_prefix(OPENING_TAG);
+        json.is_some_and(|json| matches!(self.parse_tagged_call(json), Ok(None)))
     }
 
     /// Returns the calls without tags that [`Self::take_remainder`] would return.
@@ -149,9 +155,9 @@ impl ToolCallParser {
             _ if !self.accepts_bare_calls => None,
             Ok(items) if !items.is_empty() => items
                 .iter()
-                .map(|item| self.convert_call(item.get()))
+                .map(|item| self.parse_bare_call(item.get()))
                 .collect(),
-            _ => Some(vec![self.convert_call(&self.buffered_text)?]),
+            _ => Some(vec![self.parse_bare_call(&self.buffered_text)?]),
         }
     }
 
@@ -159,13 +165,46 @@ impl ToolCallParser {
         self.accepts_bare_calls = false;
     }
 
-    fn convert_call(&self, json: &str) -> Option<GeneratedCall> {
-        let fields: BTreeMap<String, &RawValue> = serde_json::from_str(json).ok()?;
-        let name = serde_json::from_str(fields.get("name")?.get()).ok()?;
-        if !self.tool_names.contains(&name)
-            || !fields.keys().all(|key| CALL_KEYS.contains(&key.as_str()))
+    /// Returns `None` if `json` is no JSON object, or only repeats the prompt's example.
+    fn parse_tagged_call(&self, json: &str) -> Result<Option<GeneratedCall>, EngineError> {
+        let is_example = |fields: &CallFields| {
+            fields
+                .get("name")
+                .is_some_and(|name| name.get() == EXAMPLE_NAME_JSON)
+        };
+        let fields = serde_json::from_str(json)
+            .ok()
+            .filter(|fields| !is_example(fields));
+        let call = fields.map(|fields| self.convert_call(&fields)).transpose();
+        call.map_err(|violation| reject_output("call", &violation))
+    }
+
+    fn parse_bare_call(&self, json: &str) -> Option<GeneratedCall> {
+        let fields: CallFields = serde_json::from_str(json).ok()?;
+        let parameters = fields
+            .get("parameters")
+            .map(|json| json.get().parse::<Value>());
+        let is_definition =
+            matches!(parameters, Some(Ok(schema)) if schema["properties"].is_object());
+        self.convert_call(&fields).ok().filter(|_| !is_definition)
+    }
+
+    /// An error describes the violation.
+    fn convert_call(&self, fields: &CallFields) -> Result<GeneratedCall, String> {
+        let name_json = fields.get("name").map_or("null", |json| json.get());
+        let name = serde_json::from_str(name_json)
+            .ok()
+            .filter(|name| self.tool_names.contains(name))
+            .ok_or_else(|| {
+                let names = &self.tool_names;
+                format!(r#"at "/name": {name_json} is not one of the offered tools {names:?}"#)
+            })?;
+        if !fields.contains_key("arguments")
+            && let Some(key) = fields.keys().find(|key| !CALL_KEYS.contains(&key.as_str()))
         {
-            return None;
+            return Err(format!(
+                r#"at "": it has the key {key:?} instead of "arguments""#
+            ));
         }
         // Llama 3's chat template names the arguments `parameters`.
         let field = fields.get("arguments").or(fields.get("parameters"));
@@ -177,12 +216,13 @@ impl ToolCallParser {
         let exact_json = replace_inexact_numbers(&json, quote_number);
         let arguments = serde_json::from_str(&exact_json)
             .ok()
-            .filter(Value::is_object)?;
+            .filter(Value::is_object)
+            .ok_or_else(|| format!(r#"at "/arguments": {json} is not an object"#))?;
         let arguments_json = match exact_json {
             Cow::Borrowed(json) if !has_repeated_key(json, &arguments) => arguments.to_string(),
             _ => json.replace(['\n', '\r'], ""),
         };
-        Some(GeneratedCall {
+        Ok(GeneratedCall {
             name,
             arguments_json,
         })
@@ -257,9 +297,9 @@ mod tests {
             let mut parser = ToolCallParser::from_sampling(&sampling);
             let mut events: Vec<_> = characters
                 .chunks(token_length)
-                .flat_map(|token| parser.push_text(&String::from_iter(token)))
+                .flat_map(|token| parser.push_text(&String::from_iter(token)).unwrap())
                 .collect();
-            events.extend(parser.take_remainder());
+            events.extend(parser.take_remainder().unwrap());
             let (mut text, mut arguments) = (String::new(), Vec::new());
             for event in events {
                 match event {
@@ -283,7 +323,9 @@ mod tests {
         let arguments_json = r#"{"level": 1e400, "note": "</tool_call>"}"#;
         let output =
             format!(r#"<tool_call>{{"name": "dim", "arguments": {arguments_json}}}</tool_call>"#);
-        let events = ToolCallParser::new(vec!["dim".into()]).push_text(&output);
+        let events = ToolCallParser::new(vec!["dim".into()])
+            .push_text(&output)
+            .unwrap();
         assert!(
             matches!(&events[..], [AnswerEvent::ToolCall(call)] if call.arguments_json == arguments_json)
         );
@@ -336,6 +378,19 @@ mod tests {
         ] {
             assert_parsed(output, output, &[]);
         }
+    }
+
+    #[test]
+    fn keys_beside_the_name_and_the_arguments_are_ignored() {
+        let call = r#"{"id": 7, "name": "turn_on", "arguments": {"x": 1}, "note": ""}"#;
+        assert_parsed(call, "", &[json!({"x": 1})]);
+        assert_parsed(
+            &format!("<tool_call>{call}</tool_call>"),
+            "",
+            &[json!({"x": 1})],
+        );
+        let definition = r#"{"name": "turn_on", "parameters": {"properties": {}}}"#;
+        assert_parsed(definition, definition, &[]);
     }
 
     #[test]
@@ -393,6 +448,9 @@ mod tests {
     #[test]
     fn plain_text_is_not_delayed() {
         let mut parser = ToolCallParser::new(vec!["turn_on".into()]);
-        assert_eq!(parser.push_text("It"), [AnswerEvent::Text("It".into())]);
+        assert_eq!(
+            parser.push_text("It").unwrap(),
+            [AnswerEvent::Text("It".into())]
+        );
     }
 }

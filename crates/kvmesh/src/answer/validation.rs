@@ -1,10 +1,10 @@
-//! Checks finished output against the client's schemas. A grammar cannot express every keyword, and
-//! none constrains a call without tags.
+//! Checks finished output against the client's schemas. A grammar enforces at most types, keys and
+//! string constants, and none constrains a call without tags.
 
 use std::sync::Arc;
 
 use kvmesh_engine::EngineError;
-use kvmesh_schema::{ProcessQueue, SchemaError, SchemaProcess};
+use kvmesh_schema::{ProcessQueue, SchemaError, SchemaProcess, reject_output};
 use serde::de::IgnoredAny;
 
 use super::GeneratedCall;
@@ -28,9 +28,7 @@ pub enum AnswerRule {
 /// Schemas are JSON text, which takes a fraction of the memory of parsed values.
 pub struct ToolRule {
     pub name: String,
-    pub original_schema: String,
-    /// Also forbids undeclared keys. `None` if the original is invalid or past a limit.
-    pub prepared_schema: Option<String>,
+    pub schema: String,
 }
 
 pub struct OutputValidator {
@@ -44,7 +42,6 @@ impl OutputValidator {
     pub async fn find_call_violation(
         &self,
         call: &GeneratedCall,
-        is_bare: bool,
     ) -> Result<Option<String>, EngineError> {
         let (rules, name, json) = (
             self.rules.clone(),
@@ -55,7 +52,7 @@ impl OutputValidator {
             let mut violation = None;
             // Several tools may have one name.
             for rule in rules.tool_rules.iter().filter(|rule| rule.name == name) {
-                violation = convert_result(rule.find_violation(process, &json, is_bare))?;
+                violation = convert_result(rule.find_violation(process, &json))?;
                 if violation.is_none() {
                     break;
                 }
@@ -90,19 +87,12 @@ impl ToolRule {
         &self,
         process: &mut SchemaProcess,
         json: &str,
-        is_bare: bool,
     ) -> Result<Option<String>, SchemaError> {
-        for schema in std::iter::once(&self.original_schema).chain(&self.prepared_schema) {
-            match process.load_validator(schema) {
-                // An invalid schema enforces only its grammar, if it has one.
-                Err(SchemaError::Invalid(_)) if !is_bare || self.prepared_schema.is_none() => break,
-                result => result?,
-            }
-            if let Some(violation) = process.find_violation(json)? {
-                return Ok(Some(violation));
-            }
+        match process.load_validator(&self.schema) {
+            // Only a tool that is not strict can have an invalid schema.
+            Err(SchemaError::Invalid(_)) => Ok(None),
+            result => result.and_then(|()| process.find_violation(json)),
         }
-        Ok(None)
     }
 }
 
@@ -116,11 +106,4 @@ fn convert_result(
             error => Err(error),
         },
     )
-}
-
-/// Not a server error, which clients would retry with the same result.
-pub fn reject_output(subject: &str, violation: &str) -> EngineError {
-    EngineError::InvalidRequest(format!(
-        "the model's {subject} does not fit the requested schema ({violation}); change the prompt, the schema or the temperature"
-    ))
 }

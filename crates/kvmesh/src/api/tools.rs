@@ -41,7 +41,7 @@ pub struct CallableTool {
     pub name: String,
     /// The client's schema, as JSON.
     pub parameters: String,
-    /// Unsupported `parameters` fail the request, instead of leaving the tool without a grammar.
+    /// `parameters` guide the model, and fail the request if they are unsupported.
     pub is_strict: bool,
 }
 
@@ -60,17 +60,17 @@ pub fn list_callable_tools(
         if matches!(choice, ToolChoice::Named(required_name) if required_name != name) {
             continue;
         }
+        let is_strict = is_required || function["strict"] == true;
         let mut parameters = match &function["parameters"] {
             // PHP and Lua encode an empty map as an array.
             empty if [Value::Null, json!({}), json!([])].contains(empty) => {
-                json!({"properties": {}})
+                json!({"additionalProperties": !is_strict})
             }
             parameters => parameters.clone(),
         };
         if parameters.is_object() && parameters.get("$ref").is_none() {
             parameters["type"] = "object".into();
         }
-        let is_strict = is_required || function["strict"] == true;
         schemas.push(CallableTool {
             name: name.to_owned(),
             parameters: parameters.to_string(),
