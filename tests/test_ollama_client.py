@@ -106,11 +106,13 @@ def test_generate_continues_from_its_context(model_url: str) -> None:
     assert second.load_duration and second.prompt_eval_duration and second.eval_duration
 
 
-def test_order_of_properties_does_not_depend_on_the_previous_request(model_url: str) -> None:
+def test_answer_does_not_depend_on_the_order_of_properties(model_url: str) -> None:
+    answers = []
     for names in [["is_dark", "room"], ["is_dark", "room"], ["room", "is_dark"]]:
         schema = SCHEMA | {"properties": {name: SCHEMA["properties"][name] for name in names}}
         response = create_client(model_url).generate("assistant", "Describe the hall.", format=schema)
-        assert list(json.loads(response.response or "")) == names
+        answers.append(list(json.loads(response.response or "").items()))
+    assert len(answers[0]) == 2 and answers == [answers[0]] * 3
 
 
 @pytest.mark.parametrize("is_streamed", [False, True])

@@ -8,6 +8,7 @@ import openai
 import pydantic
 import pytest
 from conftest import API_KEY
+from openai.types.chat import ChatCompletion
 from request_shapes import (
     SCHEMA,
     TOOL_CALL_ARGUMENTS,
@@ -206,15 +207,20 @@ def test_object_has_only_its_declared_properties(model_url: str, schema: Any, ex
         {"type": "json_schema", "json_schema": {"name": "room", "schema": SCHEMA}},
     ],
 )
-def test_started_call_follows_the_schema_of_an_offered_tool(model_url: str, response_format: Any) -> None:
-    completion = create_client(model_url).chat.completions.create(
-        model="assistant",
-        messages=[{"role": "user", "content": "Order a pizza."}, {"role": "assistant", "content": "<tool_call>"}],
-        tools=TOOLS,
-        parallel_tool_calls=False,
-        response_format=response_format,
-        max_tokens=60,
-    )
+def test_started_call_follows_the_schema_only_of_a_strict_tool(model_url: str, response_format: Any) -> None:
+    def order_pizza(is_strict: bool) -> ChatCompletion:
+        return create_client(model_url).chat.completions.create(
+            model="assistant",
+            messages=[{"role": "user", "content": "Order a pizza."}, {"role": "assistant", "content": "<tool_call>"}],
+            tools=[tool | {"function": tool["function"] | {"strict": is_strict}} for tool in TOOLS],
+            parallel_tool_calls=False,
+            response_format=response_format,
+            max_tokens=60,
+        )
+
+    with pytest.raises(openai.BadRequestError, match="is not one of the offered tools"):
+        order_pizza(is_strict=False)
+    completion = order_pizza(is_strict=True)
     [call] = completion.choices[0].message.tool_calls or []
     assert call.type == "function" and call.function.name == "HassTurnOn"
     assert json.loads(call.function.arguments) in ({"name": "Lamp 1"}, {"name": "Lamp 2"})

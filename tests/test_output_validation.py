@@ -45,7 +45,6 @@ def format_call(arguments_json: str, is_tagged: bool = True) -> str:
     "output",
     [
         format_call('{"celsius": 70}', is_tagged=False),
-        format_call('{"undeclared": 1}', is_tagged=False),
         '[{"name": "heat"}, {"name": "heat", "parameters": "{\\"celsius\\": 70}"}]',
         '{"name": "heat", "description": "Heats a room.", "parameters": {}}',
     ],

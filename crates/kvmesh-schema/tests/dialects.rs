@@ -1,35 +1,38 @@
-//! The grammar and the validator read a schema alike.
+//! The grammar allows every spelling of a valid value, and the validator refuses the invalid ones.
+
+mod scripted_model;
 
 use kvmesh_engine::OutputFormat;
-use kvmesh_schema::{SchemaProcess, format_grammar};
+use kvmesh_schema::{Grammar, SchemaProcess};
+use scripted_model::generate_answer;
 use serde_json::{Value, json};
 
-/// Checks the grammar, and the validators of both the original and the prepared schema.
 #[track_caller]
 fn check_agreement(field_schema: Value, valid_value: &str, invalid_value: &str) {
     // A property's name is not a keyword.
-    let schema = json!({"properties": {"enum": field_schema}}).to_string();
+    let schema = json!({"properties": {"enum": field_schema}});
     let texts = [valid_value, invalid_value].map(|value| format!(r#"{{"enum": {value}}}"#));
+    assert!(can_generate(&schema, &texts[0], 1), "grammar of {schema}");
     let mut process = SchemaProcess::default();
-    let prepared = process.prepare_schema(&schema).unwrap().json;
-    let format = OutputFormat::JsonSchema(prepared.parse().unwrap());
-    process
-        .compile_grammar(&format_grammar(&format, &[]).unwrap())
-        .unwrap();
-    let is_accepted = texts
-        .each_ref()
-        .map(|text| process.start_answer(text).unwrap());
-    assert_eq!(is_accepted, [true, false], "grammar of {schema}");
-    for schema in [schema, prepared] {
-        process.load_validator(&schema).unwrap();
-        let violations = texts
-            .each_ref()
-            .map(|text| process.find_violation(text).unwrap());
-        assert!(
-            matches!(violations, [None, Some(_)]),
-            "{schema}: {violations:?}"
-        );
-    }
+    process.load_validator(&schema.to_string()).unwrap();
+    let violations = texts.map(|text| process.find_violation(&text).unwrap());
+    assert!(
+        matches!(violations, [None, Some(_)]),
+        "{schema}: {violations:?}"
+    );
+}
+
+/// Returns whether the grammar leaves `text` unchanged, with tokens of `token_bytes`.
+fn can_generate(schema: &Value, text: &str, token_bytes: usize) -> bool {
+    let format = OutputFormat::JsonSchema(schema.clone());
+    generate_answer(&format, &[], &[text], token_bytes).is_ok_and(|answer| answer == text)
+}
+
+/// Returns whether a client gets `text` if the model prefers it.
+fn is_returned(schema: &Value, text: &str, token_bytes: usize) -> bool {
+    let mut process = SchemaProcess::default();
+    process.load_validator(&schema.to_string()).unwrap();
+    can_generate(schema, text, token_bytes) && process.find_violation(text).unwrap().is_none()
 }
 
 #[test]
@@ -86,12 +89,10 @@ fn long_number_beside_its_bound_is_compared_exactly() {
 }
 
 #[test]
-fn one_of_is_any_of() {
-    check_agreement(
-        json!({"oneOf": [{"type": "integer"}, {"type": "number"}]}),
-        "1",
-        "null",
-    );
+fn one_of_needs_exactly_one_branch() {
+    let schema = json!({"oneOf": [{"type": "integer"}, {"type": "number"}]});
+    check_agreement(schema.clone(), "1.5", "1");
+    check_agreement(schema, "1.5", "null");
 }
 
 #[test]
@@ -106,27 +107,6 @@ fn string_may_escape_any_character() {
         r#""M\u00e1\ud83d\ude00""#,
         r#""M\u00e1la""#,
     );
-}
-
-/// Returns whether each token's mask allows it, with tokens of `token_bytes`.
-fn can_generate(schema: &Value, text: &str, token_bytes: usize) -> bool {
-    let mut vocabulary = std::collections::BTreeSet::from_iter((0..0xf8).map(|byte| vec![byte]));
-    vocabulary.extend(text.as_bytes().chunks(token_bytes).map(Vec::from));
-    vocabulary.insert(Vec::new());
-    let vocabulary = Vec::from_iter(vocabulary);
-    let mut process = SchemaProcess::default();
-    process.load_vocabulary(vocabulary.clone(), 0).unwrap();
-    process
-        .compile_grammar(&format_grammar(&OutputFormat::JsonSchema(schema.clone()), &[]).unwrap())
-        .unwrap();
-    process.start_answer("").unwrap();
-    let mut tokens = Vec::new();
-    text.as_bytes().chunks(token_bytes).all(|bytes| {
-        let mask = process.compute_mask(&tokens).unwrap().unwrap();
-        assert!((0..vocabulary.len()).any(|token| mask.is_allowed(token as u32)));
-        tokens = vec![vocabulary.binary_search(&bytes.to_vec()).unwrap() as u32];
-        mask.is_allowed(tokens[0])
-    }) && process.compute_mask(&tokens).unwrap().is_none()
 }
 
 #[test]
@@ -154,7 +134,7 @@ fn constants_keys_and_patterns_allow_the_escapes_of_their_characters() {
     ] {
         for token_bytes in 1..=8 {
             assert_eq!(
-                can_generate(schema, text, token_bytes),
+                is_returned(schema, text, token_bytes),
                 is_valid,
                 "{text}, {token_bytes}"
             );
@@ -182,13 +162,9 @@ fn whole_number_among_decimals_may_have_a_decimal_point() {
 
 #[test]
 fn prefix_may_end_only_in_an_escape_that_can_be_completed() {
-    let mut process = SchemaProcess::default();
     let format = OutputFormat::JsonSchema(json!({"const": "Café"}));
-    process
-        .compile_grammar(&format_grammar(&format, &[]).unwrap())
-        .unwrap();
     let results = [r#""Caf\u00"#, r#""Caf\u01"#, r#""Café"\"#]
-        .map(|prefix| process.start_answer(prefix).unwrap());
+        .map(|prefix| Grammar::new(&format, &[], prefix).is_ok());
     assert_eq!(results, [true, false, false]);
 }
 
@@ -212,7 +188,7 @@ fn ascii_may_be_escaped_only_within_strings() {
     ] {
         for token_bytes in 1..=8 {
             assert_eq!(
-                can_generate(schema, text, token_bytes),
+                is_returned(schema, text, token_bytes),
                 is_valid,
                 "{text}, {token_bytes}"
             );
@@ -221,8 +197,17 @@ fn ascii_may_be_escaped_only_within_strings() {
 }
 
 #[test]
-fn escape_cannot_start_where_only_letters_are_allowed() {
-    assert!(!can_generate(&json!({"const": "a"}), r#""\u0061""#, 1));
+fn letter_may_be_escaped_only_if_the_model_prefers_that() {
+    let format = OutputFormat::JsonSchema(json!({"const": "a"}));
+    let scripts = [r#""b""#, r#""\u0061""#, r#""a""#];
+    assert_eq!(
+        generate_answer(&format, &[], &scripts, 1).unwrap(),
+        scripts[2]
+    );
+    assert_eq!(
+        generate_answer(&format, &[], &scripts[1..], 1).unwrap(),
+        scripts[1]
+    );
 }
 
 #[test]
@@ -271,7 +256,7 @@ fn constrained_number_may_have_an_exponent_if_its_value_fits() {
         let list = json!({"type": "array", "items": schema, "maxItems": 2});
         for (value, is_valid) in [(valid_value, true), (invalid_value, false)] {
             let text = format!("[{value}, {value}]");
-            assert_eq!(can_generate(&list, &text, 1), is_valid, "{text}");
+            assert_eq!(is_returned(&list, &text, 1), is_valid, "{text}");
         }
     }
 }
@@ -326,8 +311,7 @@ fn object_allows_the_properties_of_its_conditional_subschemas() {
 }
 
 #[test]
-#[should_panic(expected = "grammar of")]
-fn known_issue_mantissa_may_exceed_the_bounds_of_its_number() {
+fn mantissa_may_exceed_the_bounds_of_its_number() {
     let schema = json!({"type": "number", "minimum": 0, "maximum": 1});
     check_agreement(schema, "1.5e-3", "1.5");
 }
@@ -352,7 +336,7 @@ fn fraction_may_have_or_omit_trailing_zeros() {
         let list = json!({"type": "array", "items": schema, "maxItems": 2});
         for (value, is_valid) in [(valid_value, true), (invalid_value, false)] {
             let text = format!("[{value}, {value}]");
-            assert_eq!(can_generate(&list, &text, 1), is_valid, "{text}");
+            assert_eq!(is_returned(&list, &text, 1), is_valid, "{text}");
         }
         check_agreement(schema.clone(), valid_value, invalid_value);
     }
@@ -389,11 +373,8 @@ fn every_multiple_has_its_shortest_spelling() {
 fn condition_does_not_open_a_nested_object() {
     let closed = json!({"properties": {"a": {}}, "additionalProperties": false});
     let schema = json!({"properties": {"c": {"properties": {"a": {}}}}, "if": false, "then": {"properties": {"c": closed}}});
-    let mut process = SchemaProcess::default();
-    let prepared = process.prepare_schema(&schema.to_string()).unwrap().json;
-    let prepared = prepared.parse().unwrap();
-    assert!(can_generate(&prepared, r#"{"c": {"a": 1}}"#, 1));
-    assert!(!can_generate(&prepared, r#"{"c": {"z": 1}}"#, 1));
+    assert!(can_generate(&schema, r#"{"c": {"a": 1}}"#, 1));
+    assert!(!can_generate(&schema, r#"{"c": {"z": 1}}"#, 1));
 }
 
 #[test]
@@ -404,7 +385,7 @@ fn exponent_is_refused_if_a_double_would_round_the_value() {
         "121e-1",
     );
     let schema = json!({"type": "array", "items": {"type": "integer"}, "maxItems": 1});
-    assert!(!can_generate(&schema, "[12345678901234567891e-1]", 1));
+    assert!(!is_returned(&schema, "[12345678901234567891e-1]", 1));
 }
 
 #[test]

@@ -1,13 +1,23 @@
 //! The limits and results of real schema processes.
 
 use kvmesh_engine::OutputFormat;
-use kvmesh_schema::{SchemaError, SchemaProcess, format_grammar};
+use kvmesh_schema::{Grammar, SchemaError, SchemaProcess};
 use serde_json::{Value, json};
 use tokio_util::sync::CancellationToken;
 
-/// Skips the estimate of `prepare_schema`.
 fn compile_schema(process: &mut SchemaProcess, schema: Value) -> Result<(), SchemaError> {
-    process.compile_grammar(&format_grammar(&OutputFormat::JsonSchema(schema), &[])?)
+    process.load_validator(&schema.to_string())
+}
+
+fn is_prefix_allowed(schema: &Value, prefix: &str) -> bool {
+    Grammar::new(&OutputFormat::JsonSchema(schema.clone()), &[], prefix).is_ok()
+}
+
+/// Returns whether the grammar allows `json`, and whether the validator does.
+fn check_json(process: &mut SchemaProcess, schema: &Value, json: &str) -> (bool, bool) {
+    process.load_validator(&schema.to_string()).unwrap();
+    let is_valid = process.find_violation(json).unwrap().is_none();
+    (is_prefix_allowed(schema, json), is_valid)
 }
 
 fn create_object(count: usize, create_field: impl Fn(usize) -> (String, Value)) -> Value {
@@ -21,22 +31,13 @@ fn create_slow_schema() -> Value {
 
 #[test]
 fn each_limit_ends_only_the_schema_process() {
-    let properties = create_object(300, |index| (index.to_string(), json!({"type": "boolean"})));
     let mut process = SchemaProcess::default();
     for (schema, expected_error) in [
-        (json!({"type": "integer", "const": i64::MIN}), None),
-        (
-            json!({"properties": properties, "minProperties": 1, "additionalProperties": false}),
-            Some("MemoryLimit"),
-        ),
-        (create_slow_schema(), Some("TimeLimit")),
+        (json!({"const": "a".repeat(30 << 20)}), "MemoryLimit"),
+        (create_slow_schema(), "TimeLimit"),
     ] {
-        let error = format!("{:?}", compile_schema(&mut process, schema).unwrap_err());
-        // With overflow checks, the first schema causes a panic instead of a stack overflow.
-        assert!(
-            expected_error.is_none_or(|expected| error == expected),
-            "{error}"
-        );
+        let error = compile_schema(&mut process, schema).unwrap_err();
+        assert_eq!(format!("{error:?}"), expected_error);
         compile_schema(&mut process, json!({"type": "object"})).unwrap();
     }
 }
@@ -61,22 +62,21 @@ fn cancellation_ends_a_compilation_before_its_time_limit() {
 }
 
 #[test]
-fn constants_that_the_compiler_would_round_are_refused() {
-    for constant in [
-        "1234567890123456789",
-        "-9223372036854775808",
-        r#"[{"a": 1e19}]"#,
+fn long_constants_are_not_rounded() {
+    let mut process = SchemaProcess::default();
+    for (constant, neighbor) in [
+        ("1234567890123456789", "1234567890123456768"),
+        ("-9223372036854775808", "-9223372036854775807"),
+        (r#"[{"a": 1e19}]"#, r#"[{"a": 10000000000000000001}]"#),
     ] {
-        let schema = format!(r#"{{"properties": {{"id": {{"enum": [{constant}]}}}}}}"#);
-        let error = SchemaProcess::default()
-            .prepare_schema(&schema)
-            .unwrap_err();
-        assert!(error.to_string().contains("use a string"), "{error}");
+        let schema = json!({"enum": [constant.parse::<Value>().unwrap()]});
+        let actual = [constant, neighbor].map(|json| check_json(&mut process, &schema, json));
+        assert_eq!(actual, [(true, true), (true, false)], "{constant}");
     }
 }
 
 #[test]
-fn prepared_grammar_accepts_exactly_the_declared_values() {
+fn grammar_and_validator_together_accept_exactly_the_declared_values() {
     let base = json!({"properties": {"a": {"type": "integer"}, "b": {"type": "integer"}}, "required": ["a", "b"]});
     let refinement = json!({"properties": {"b": {"maximum": 28}}});
     let intersect_within = |wrap: fn(&Value) -> Value| json!({"allOf": [{"$ref": "#/$defs/base"}, wrap(&refinement)], "$defs": {"base": wrap(&base)}});
@@ -111,17 +111,13 @@ fn prepared_grammar_accepts_exactly_the_declared_values() {
             "[@]",
         ),
     ] {
-        let prepared = process.prepare_schema(&schema.to_string()).unwrap();
-        compile_schema(&mut process, prepared.json.parse().unwrap()).unwrap();
         let actual = [
             r#"{"a": 1, "b": 21}"#,
             r#"{"a": 1, "b": 70}"#,
             r#"{"a": 1, "b": 21, "c": null}"#,
         ]
         .map(|json| {
-            process
-                .start_answer(&outer_json.replace('@', json))
-                .unwrap()
+            check_json(&mut process, &schema, &outer_json.replace('@', json)) == (true, true)
         });
         assert_eq!(actual, [true, false, false], "{schema}");
     }
@@ -138,19 +134,12 @@ fn valid_patterns_and_references_keep_the_grammar() {
         (json!({"pattern": "^[^]$"}), "a", "aa"),
         (json!({"$ref": "#/$defs/Room%20name"}), "a", "b"),
     ] {
-        let schema = json!({"properties": {"room": room_schema, "degrees": {"maximum": 28}}, "$defs": {"Room name": {"const": "a"}}}).to_string();
-        let prepared = process.prepare_schema(&schema).unwrap();
-        compile_schema(&mut process, prepared.json.parse().unwrap()).unwrap();
+        let schema = json!({"properties": {"room": room_schema, "degrees": {"maximum": 28}}, "$defs": {"Room name": {"const": "a"}}});
         let format_json = |room, degrees| format!(r#"{{"room": "{room}", "degrees": {degrees}}}"#);
-        assert!(
-            process.start_answer(&format_json(valid_room, 21)).unwrap(),
-            "{schema}"
-        );
-        assert!(
-            !process.start_answer(&format_json(valid_room, 70)).unwrap(),
-            "{schema}"
-        );
-        process.load_validator(&schema).unwrap();
+        let actual = [21, 70]
+            .map(|degrees| check_json(&mut process, &schema, &format_json(valid_room, degrees)));
+        assert_eq!(actual, [(true, true), (true, false)], "{schema}");
+        assert!(!is_prefix_allowed(&schema, r#"{"floor"#), "{schema}");
         let is_valid = [valid_room, invalid_room].map(|room| {
             process
                 .find_violation(&format_json(room, 21))
@@ -162,58 +151,49 @@ fn valid_patterns_and_references_keep_the_grammar() {
 }
 
 #[test]
-fn grammar_has_no_path_to_an_impossible_key_or_date() {
+fn impossible_keys_dates_and_patterns_fail_only_in_validation() {
     let closed = json!({"properties": {"a": {"type": "integer"}}, "patternProperties": {"^a$": {"maximum": 5}}, "additionalProperties": false});
-    let mut process = SchemaProcess::default();
-    for (schema, valid_prefix, invalid_prefix) in [
-        (closed.clone(), r#"{"a": 1}"#, r#"{"a": 1,"#),
-        (closed, r#"{"a": 5}"#, r#"{"a": 6}"#),
-        (
-            json!({"format": "date"}),
-            r#""2024-02-29""#,
-            r#""2023-02-29"#,
-        ),
-        (
-            json!({"format": "date"}),
-            r#""2000-02-29""#,
-            r#""1900-02-29"#,
-        ),
-        (
-            json!({"format": "date-time"}),
-            r#""2023-12-29T10:00:59Z""#,
-            r#""2023-02-29"#,
-        ),
-        (
-            json!({"format": "date-time"}),
-            r#""2023-02-28T10:00:00.5+01:00""#,
-            r#""2023-01-01T10:00:6"#,
-        ),
-        (json!({"format": "time"}), r#""10:00:59Z""#, r#""10:00:6"#),
-    ] {
-        let prepared = process.prepare_schema(&schema.to_string()).unwrap();
-        compile_schema(&mut process, prepared.json.parse().unwrap()).unwrap();
-        let actual =
-            [valid_prefix, invalid_prefix].map(|prefix| process.start_answer(prefix).unwrap());
-        assert_eq!(actual, [true, false], "{schema}");
-    }
-}
-
-#[test]
-fn grammar_keeps_what_it_can_of_a_pattern_and_bounds_fractions_of_seconds() {
     let dates = create_object(300, |index| {
         (index.to_string(), json!({"format": "date-time"}))
     });
     let mut process = SchemaProcess::default();
-    for (schema, valid_prefix, invalid_prefix) in [
+    for (schema, valid_json, invalid_json) in [
+        (closed.clone(), r#"{"a": 1}"#, r#"{"a": 1, "b": 1}"#),
+        (closed, r#"{"a": 5}"#, r#"{"a": 6}"#),
+        (
+            json!({"format": "date"}),
+            r#""2024-02-29""#,
+            r#""2023-02-29""#,
+        ),
+        (
+            json!({"format": "date"}),
+            r#""2000-02-29""#,
+            r#""1900-02-29""#,
+        ),
+        (
+            json!({"format": "date-time"}),
+            r#""2023-12-29T10:00:59Z""#,
+            r#""2023-02-29T10:00:59Z""#,
+        ),
+        (
+            json!({"format": "date-time"}),
+            r#""2023-02-28T10:00:00.5+01:00""#,
+            r#""2023-01-01T10:00:60Z""#,
+        ),
+        (
+            json!({"format": "time"}),
+            r#""20:30:00.123456789Z""#,
+            r#""10:00:60Z""#,
+        ),
         (
             json!({"pattern": r"^(?!^[-+.]*$)[+-]?0*\d*\.?\d*$"}),
             r#""1.5""#,
-            r#""H"#,
+            r#""H""#,
         ),
         (
             json!({"pattern": r"^(?=(a|[)\]])\))\b[(?=a]\)$"}),
             r#""a)""#,
-            r#""H"#,
+            r#""H""#,
         ),
         (
             json!({"$ref": "#/$defs/Tür[1]", "$defs": {"Tür[1]": {"const": 1}}}),
@@ -221,22 +201,12 @@ fn grammar_keeps_what_it_can_of_a_pattern_and_bounds_fractions_of_seconds() {
             "2",
         ),
         (
-            json!({"format": "time"}),
-            r#""20:30:00.123456789Z""#,
-            r#""20:30:00.0000000000"#,
-        ),
-        (
             json!({"properties": dates}),
             r#"{"0": "2027-05-03T20:30:00Z"}"#,
-            r#"{"0": "2027-05-03T20:30:00.0000000000"#,
+            r#"{"0": "2027-05-03"}"#,
         ),
     ] {
-        let prepared = process.prepare_schema(&schema.to_string()).unwrap();
-        compile_schema(&mut process, prepared.json.parse().unwrap()).unwrap();
-        let actual =
-            [valid_prefix, invalid_prefix].map(|prefix| process.start_answer(prefix).unwrap());
-        assert_eq!(actual, [true, false], "{schema}");
-        process.load_validator(&schema.to_string()).unwrap();
-        assert_eq!(process.find_violation(valid_prefix).unwrap(), None);
+        let actual = [valid_json, invalid_json].map(|json| check_json(&mut process, &schema, json));
+        assert_eq!(actual, [(true, true), (true, false)], "{schema}");
     }
 }

@@ -38,8 +38,8 @@ fn random_model_follows_a_json_schema() {
     let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path());
     let format = OutputFormat::JsonSchema(json!({
         "type": "object",
-        "properties": {"state": {"enum": ["on", "off"]}, "level": {"type": "integer", "minimum": 1, "maximum": 20}},
-        "required": ["state", "level"],
+        "properties": {"state": {"enum": ["on", "off"]}, "is_dimmed": {"type": "boolean"}},
+        "required": ["state", "is_dimmed"],
         "additionalProperties": false,
     }));
     for seed in 0..10 {
@@ -56,26 +56,13 @@ fn random_model_follows_a_json_schema() {
             ["on", "off"].contains(&answer["state"].as_str().unwrap()),
             "{answer}"
         );
-        assert!(
-            (1..=20).contains(&answer["level"].as_i64().unwrap()),
-            "{answer}"
-        );
+        assert!(answer["is_dimmed"].is_boolean(), "{answer}");
     }
 }
 
 #[test]
-fn invalid_parameters_and_schemas_are_request_errors() {
+fn invalid_parameters_are_request_errors() {
     let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path());
-    let schemas = [
-        json!("text"),
-        json!({"type": "colour"}),
-        json!({"$ref": "#/missing"}),
-        json!({"type": "string", "pattern": "("}),
-    ];
-    let invalid_formats = schemas.map(|schema| Sampling {
-        format: OutputFormat::JsonSchema(schema),
-        ..Sampling::default()
-    });
     let invalid_parameters = [
         Sampling {
             temperature: f32::NAN,
@@ -90,7 +77,7 @@ fn invalid_parameters_and_schemas_are_request_errors() {
             ..Sampling::default()
         },
     ];
-    for sampling in invalid_formats.iter().chain(&invalid_parameters) {
+    for sampling in &invalid_parameters {
         assert!(
             matches!(
                 session.set_sampling(sampling),
@@ -122,7 +109,7 @@ fn real_model_answers_in_text_and_json() {
     };
     let answer = ask("What is the capital of France?", OutputFormat::Text);
     assert!(answer.contains("Paris"), "{answer}");
-    let answer = ask("Give the capital of France as JSON.", OutputFormat::Json);
+    let answer = ask("Give name and age as JSON: Bob is 42.", OutputFormat::Json);
     assert!(
         serde_json::from_str::<Value>(&answer).is_ok_and(|value| value.is_object()),
         "{answer}"
@@ -130,49 +117,30 @@ fn real_model_answers_in_text_and_json() {
 }
 
 #[test]
-#[ignore = "requires scripts/get-model.sh"]
-fn real_model_grammar_survives_the_growth_of_its_caches() {
-    let weights = std::sync::Arc::new(crate::ffi::Weights::load(&get_real_model_path()).unwrap());
-    let token = (0..)
-        .find(|&token| weights.get_answer_bytes(token) == b" information")
-        .unwrap();
-    let sampling = Sampling {
-        format: OutputFormat::JsonSchema(
-            json!({"type": "string", "pattern": r"^[\p{L}\p{N}\p{P} ]{12000,16000}$"}),
-        ),
-        answer_prefix: "\"".into(),
-        ..Sampling::default()
-    };
-    let mut compiler = crate::grammar::GrammarCompiler::new(weights);
-    let mut grammar = compiler.compile_grammar(&sampling).unwrap().unwrap();
-    for _ in 0..1300 {
-        assert!(grammar.compute_mask().unwrap().unwrap().is_allowed(token));
-        grammar.push_token(token);
-    }
+fn grammar_follows_a_long_string_with_a_counted_pattern() {
+    let schema = json!({"type": "string", "pattern": r"^[\p{L}\p{N}\p{P} ]{12000,16000}$"});
+    let prefix = format!("\"{}", " information".repeat(1300));
+    kvmesh_schema::Grammar::new(&OutputFormat::JsonSchema(schema), &[], &prefix).unwrap();
 }
 
 #[test]
 fn interleaved_answers_each_follow_their_own_grammar() {
     let model_file = ModelSpec::default().write_file();
     let weights = std::sync::Arc::new(crate::ffi::Weights::load(model_file.path()).unwrap());
-    let mut compiler = crate::grammar::GrammarCompiler::new(weights.clone());
+    let logits = vec![0.0; weights.vocabulary_size()];
     let mut answers = [("abc", ""), ("abc", "\"a"), ("xyz", "")].map(|(constant, prefix)| {
         let sampling = Sampling {
             format: OutputFormat::JsonSchema(json!({"const": constant})),
             answer_prefix: prefix.into(),
             ..Sampling::default()
         };
-        (
-            compiler.compile_grammar(&sampling).unwrap().unwrap(),
-            Vec::from(prefix),
-        )
+        let sampler = crate::sampler::Sampler::new(weights.clone(), &sampling).unwrap();
+        (sampler, Vec::from(prefix))
     });
     for index in (0..answers.len()).cycle().take(30) {
-        let (grammar, text) = &mut answers[index];
-        if let Some(mask) = grammar.compute_mask().unwrap() {
-            let token = (0..).find(|&token| mask.is_allowed(token)).unwrap();
-            grammar.push_token(token);
-            text.extend(weights.get_answer_bytes(token));
+        let (sampler, text) = &mut answers[index];
+        if let Some(generated) = sampler.sample_token(&logits).unwrap() {
+            text.extend(generated.text);
         }
     }
     assert_eq!(

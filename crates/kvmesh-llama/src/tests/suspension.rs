@@ -24,7 +24,7 @@ const ANSWER_TOKENS: usize = 40;
 fn list_samplings(seed: u64) -> [Sampling; 4] {
     let schema = json!({
         "type": "object",
-        "properties": {"room": {"type": "string", "pattern": "^[a-z]{12}$"}},
+        "properties": {"room": {"enum": ["bathroomdoor", "bedroomlight", "kitchenlight"]}},
         "required": ["room"],
     });
     let sampled = Sampling {

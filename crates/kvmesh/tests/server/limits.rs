@@ -142,9 +142,7 @@ fn request_field_limits() {
     check_limit(128 << 10, "131073 bytes", |bytes| {
         send_schema(json!({"const": "a".repeat(bytes - r#"{"const":""}"#.len())}))
     });
-    check_limit(16_383, "32768 nodes", |bytes| {
-        send_schema(json!({"pattern": "a".repeat(bytes)}))
-    });
+    send_schema(json!({"pattern": "a".repeat(16_384)})).unwrap();
 
     check_limit(8191, "8192 tokens", |token_count| {
         // The stand-in adds a start token.
@@ -161,7 +159,8 @@ fn real_model_limits() {
         // The default depends on the machine's memory.
         test_box.config.model.context_tokens = Some(4096);
     });
-    check_limit(255, "more than 256 schemas", |link_count| {
+    // A chain of references has no limit of its own.
+    for link_count in [255, 256] {
         let create_link = |index: usize| {
             (
                 index.to_string(),
@@ -171,8 +170,8 @@ fn real_model_limits() {
         let mut definitions: Value = (0..link_count - 1).map(create_link).collect();
         definitions[(link_count - 1).to_string()] = json!({"type": "object"});
         let request = json!({"prompt": "Hello", "options": {"num_predict": 2}, "stream": false, "format": {"$ref": "#/$defs/0", "$defs": definitions}});
-        convert_response(test_box.post_json("/api/generate", &request))
-    });
+        convert_response(test_box.post_json("/api/generate", &request)).unwrap();
+    }
     for (bytes, expected_text) in [
         (32 * 4096, "tokens, but the context"),
         (32 * 4096 + 1, "131073 bytes"),

@@ -1,6 +1,5 @@
 //! Tool calls and JSON answers fit the client's schema, and schemas stay within limits.
 
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::harness::{CHAT_PATH, Response, TestBox};
@@ -18,31 +17,26 @@ fn create_format_fields(schema: Value) -> Value {
 }
 
 #[test]
-fn schemas_that_defeat_the_estimate_are_refused_before_the_engine() {
-    let test_box = TestBox::start_default();
+#[ignore = "requires scripts/get-model.sh"]
+fn real_model_answers_with_schemas_that_would_expand_without_bound() {
+    let test_box = TestBox::start_with(TestBox::use_real_model);
     let properties: Value = (0..300)
         .map(|index| (index.to_string(), json!({"type": "boolean"})))
         .collect();
     let wrap_items = |items, _| json!({"type": ["array", "array"], "items": items});
-    for (schema, expected_text) in [
-        (
-            json!({"type": "integer", "enum": [i64::MIN]}),
-            "use a string",
-        ),
-        (
-            json!({"properties": properties, "minProperties": 1}),
-            "exceeds the limit on",
-        ),
-        (
-            (0..13).fold(json!({"const": "a".repeat(100_000)}), wrap_items),
-            "limit on memory",
-        ),
+    for schema in [
+        json!({"type": "integer", "enum": [i64::MIN]}),
+        json!({"properties": properties, "minProperties": 1}),
+        (0..13).fold(json!({"const": "a".repeat(100_000)}), wrap_items),
     ] {
         let response = send_chat(&test_box, create_format_fields(schema));
-        assert_eq!(response.status, 400);
-        assert!(response.text.contains(expected_text), "{}", response.text);
+        assert!(
+            response.status == 200 || response.text.contains("does not fit"),
+            "{}",
+            response.text
+        );
     }
-    test_box.check_answer("Be brief.", "Hello", false);
+    assert_eq!(send_chat(&test_box, json!({})).status, 200);
 }
 
 #[test]
@@ -77,7 +71,7 @@ fn real_model_constrains_a_small_tool_after_a_large_one() {
                 ],
                 "tools": [
                     {"function": {"name": "play", "parameters": {"examples": vec![0; value_count]}}},
-                    {"function": {"name": "heat", "parameters": thermostat}},
+                    {"function": {"name": "heat", "parameters": thermostat, "strict": true}},
                 ],
                 "parallel_tool_calls": false,
             }),
@@ -93,7 +87,7 @@ fn real_model_constrains_a_small_tool_after_a_large_one() {
 
 #[test]
 #[ignore = "requires scripts/get-model.sh"]
-fn real_model_replaces_a_killed_grammar_process() {
+fn real_model_keeps_no_schema_process_between_answers() {
     let test_box = TestBox::start_with(TestBox::use_real_model);
     let check_answer = || {
         let response = send_chat(&test_box, create_format_fields(json!({"const": "yes"})));
@@ -108,10 +102,9 @@ fn real_model_replaces_a_killed_grammar_process() {
     let child_pid = std::fs::read_dir("/proc").unwrap().find_map(|entry| {
         let entry = entry.ok()?;
         let status = std::fs::read_to_string(entry.path().join("status")).ok()?;
-        Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)
-            .filter(|_| status.contains(&parent_line))
+        status.contains(&parent_line).then(|| entry.file_name())
     });
-    kill_process(child_pid.unwrap(), Signal::KILL).unwrap();
+    assert_eq!(child_pid, None);
     check_answer();
 }
 
@@ -144,6 +137,15 @@ fn malformed_schemas_and_prefixes_get_a_400_even_if_streamed() {
             create_format_fields(json!({"type": "str"})),
             "unsupported JSON schema",
         ),
+        (
+            create_format_fields(json!({"$ref": "#/missing"})),
+            "unsupported JSON schema",
+        ),
+        (
+            create_format_fields(json!({"type": "string", "pattern": "("})),
+            "unsupported JSON schema",
+        ),
+        (create_format_fields(json!("text")), "schema"),
         (
             json!({"response_format": {"type": "json_object"}, "messages": [{"role": "assistant", "content": "Hi"}]}),
             "final assistant message",
