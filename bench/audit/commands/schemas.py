@@ -27,6 +27,8 @@ MAX_MEMORY_MB = 512
 MAX_PLAIN_PROMPT_S = 5
 MAX_SCHEMA_BYTES = 128 << 10
 MAX_SCHEMA_VALUE_COUNT = 4096
+# A random value may violate a bound or a pattern, which only validation enforces.
+ACCEPTED_OUTCOMES = ("200", "400 does not fit")
 ORDINARY_LEAVES: list[Any] = [
     {"type": "string", "description": None},
     {"type": ["boolean", "null"]},
@@ -112,7 +114,7 @@ def send_prompt(url: str, schema: Any, seed: int) -> tuple[str, float]:
     try:
         urllib.request.urlopen(f"{url}/api/generate", body.encode(), timeout=TIMEOUT_S).read()
     except urllib.error.HTTPError as error:
-        causes = re.findall("format or tools|does not fit|memory or stack|CPU time|nodes", error.read().decode())
+        causes = re.findall("does not fit|no token|memory or stack|CPU time", error.read().decode())
         outcome = f"{error.code} {', '.join(causes) or 'unsupported'}"
     return outcome, time.monotonic() - start_time
 
@@ -141,7 +143,7 @@ def audit_box(url: str, pid: int, seeds: range) -> bool:
     def send_schema(seed: int) -> tuple[bool, str, float]:
         is_ordinary = seed % 4 == 0
         outcome, duration_s = send_prompt(url, create_schema(random.Random(seed), is_ordinary), seed)
-        if outcome >= "500" or (is_ordinary and outcome != "200") or duration_s > MAX_PLAIN_PROMPT_S:
+        if outcome >= "500" or (is_ordinary and outcome not in ACCEPTED_OUTCOMES) or duration_s > MAX_PLAIN_PROMPT_S:
             print(f"seed {seed}: {outcome} after {duration_s:.1f} s", flush=True)
         return is_ordinary, outcome, duration_s
 
@@ -164,7 +166,8 @@ def audit_box(url: str, pid: int, seeds: range) -> bool:
         and max(plain_durations_s) <= MAX_PLAIN_PROMPT_S
         and box_mb + child_mb <= MAX_MEMORY_MB
         and all(
-            outcome == "200" or (outcome.startswith("400") and not is_ordinary) for is_ordinary, outcome, _ in results
+            outcome in ACCEPTED_OUTCOMES or (outcome.startswith("400") and not is_ordinary)
+            for is_ordinary, outcome, _ in results
         )
     )
 
