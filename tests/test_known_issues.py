@@ -18,7 +18,6 @@ from bench.harness.lab_mesh import MODEL_PATH
 CASE_DIRECTORY = Path(__file__).parent / "known_issues"
 # These have `should_panic`, and run with the other Rust tests.
 RUST_TESTS = {
-    "W63": "known_issue_mantissa_may_exceed_the_bounds_of_its_number",
     "S3": "known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box",
     "S29": "known_issue_handshake_just_before_a_crash_is_not_delivered_again",
     "P6": "known_issue_full_default_cache_on_a_slow_card_is_advertised_within_60_s_of_a_power_cut",
