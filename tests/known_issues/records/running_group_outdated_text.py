@@ -1,6 +1,6 @@
 """O6 (variant of W50 and W52): a minute after an edit, a connected box must insert it or answer 503.
 
-Three boxes confirm long edits while --group-size running boxes are behind a slow link. Each of those gets a request
+Nine boxes, a write quorum, confirm long edits while --group-size running boxes are behind a slow link. Each of those gets a request
 every 10 s, from 65 s after the last confirmation. With --control, the link is fast.
 """
 
@@ -10,19 +10,23 @@ import time
 import group_link_harness  # noqa: F401
 from mesh_harness import Mesh, generate_text, run_parallel, run_script, wait_until
 
+HOLDER_COUNT = 9
+
 
 def run_scenario(options):
-    with Mesh(3 + options.group_size, lambda index: {"lab.stand_in.prefill_tokens_per_s": 20000}) as mesh:
+    with Mesh(HOLDER_COUNT + options.group_size, lambda index: {"lab.stand_in.prefill_tokens_per_s": 20000}) as mesh:
         office, group, names = (
             mesh.nodes[0],
-            mesh.nodes[3:],
+            mesh.nodes[HOLDER_COUNT:],
             [f"house{index}" for index in range(options.template_count)],
         )
         for name in names:
             mesh.publish_template(office, name, "Quiet hours start at 22:00.")
         wait_until(lambda: all(set(names) <= set(node.list_models()) for node in group), "the group has version 1")
         time.sleep(62)
-        mesh.relay.shape_link(3, 40 if options.control else options.rate_mbps, 0 if options.control else options.loss)
+        mesh.relay.shape_link(
+            HOLDER_COUNT, 40 if options.control else options.rate_mbps, 0 if options.control else options.loss
+        )
         for name in names:
             mesh.publish_template(office, name, generate_text(random.Random(name), 7500))
         edit_time = time.time()
