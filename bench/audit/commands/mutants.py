@@ -50,7 +50,7 @@ BUGS = [
         "no fsync of records",
         "confirmed_change",
         "kvmesh-platform/src/disk.rs",
-        "disk.write(&temporary_path, ",
+        "disk.write(temporary_path, ",
         'if IS_MUTATED && directory == "records" { return disk.write(path, parts, false).await; } ORIGINAL',
     ),
     Bug(
@@ -149,7 +149,7 @@ BUGS = [
         "blocks written in place",
         "durability",
         "kvmesh-platform/src/disk.rs",
-        "let temporary_path = ",
+        "let result = async {",
         'if IS_MUTATED && directory == "blocks" {'
         " disk.write(path, parts, true).await?; return disk.sync_directory(directory).await; } ORIGINAL",
     ),
