@@ -370,9 +370,12 @@ fn random_bytes_in_any_one_file_fail_the_checks() {
         .collect();
     // A lock file has no content.
     paths.retain(|path| !path.ends_with("kvmesh.lock"));
-    // The first is only a marker. The second is read only beside the key's original, not in a copy.
-    let guard_names = ["operator.key.single-copy", "operator.key.closures"];
-    paths.retain(|path| !guard_names.iter().any(|name| path.ends_with(name)));
+    // Only the existence of the first counts. The others served guards that the log has replaced.
+    let unread_extensions = ["single-copy", "closures", "revisions", "unchecked-labels"];
+    paths.retain(|path| {
+        let mut extensions = unread_extensions.iter();
+        !extensions.any(|extension| path.ends_with(format!("operator.key.{extension}")))
+    });
     paths.sort();
     retain_undetected_paths(latest, &mut paths);
     // Any 32 bytes are a key, and only the blocks up to 0.4.0 depend on this one.
