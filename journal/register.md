@@ -55,8 +55,21 @@ A higher imported version supersedes a lower one. Any signed entry outranks an i
 Backups of 0.4.0 become entries of their version. Indexes, lists of seen revisions and markers become notes, so `rollback`, `show --at` and the warning about concurrent edits give the same results after the upgrade.
 Only the inference of an index from backup slots is gone: for a template last edited by 0.1.0 or 0.2.0, a rollback across a gap now asks for `--to`.
 
+The operator's `operator.key.versions` and `operator.key.unconfirmed` are still read, so a rollback is refused through a box that lacks an old edit, and an interrupted one can be repeated.
+`operator.key.revisions` is not: it only kept a computer's own skipped edit from being flagged, and such an edit is now flagged.
+
+`template_import.rs` cuts the power at 80 points of an import, with and without write errors, while the old segment is being compacted.
+
+## A comparison with 0.7.0
+
+A script ran random sequences of 26 commands on three single boxes: one of 0.7.0, one of this release, and one that was killed and upgraded at a random step.
+It compared each command's version, action and success, the texts after it, and `show --at` of every version across the upgrade.
+The first 32 sequences found the bug below. After its fix, 80 of 80 agreed. The only difference is that `history` also lists earlier uses of a text that it still stores.
+
 ## What failed
 
+- `republish` of an imported entry referred to a blob that no box had, because the text existed only inside the old record. The property tests used entries without blobs, and missed it.
+- A template's record used to flush the member list to flash. Without that side effect, a box that was killed just after a confirmed change did not list the members that had confirmed it. Each new entry of the operator now starts that write.
 - The first rollback looked for a dropped staged text by comparing the stored texts. The property test removed the publication between two removals, and the rollback staged an obsolete text. It now also checks each parent.
 - A cache of verified entries, shared by the simulator's boxes, would have let one box accept an imported entry on another box's proof. `Entry::verify` therefore demands the blob even after a cache hit.
 - Resolving a conflict only under the edited key left the warning in place after a staging, although the guide says that any edit ends it.
