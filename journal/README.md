@@ -37,6 +37,7 @@ Each file records one design decision: the problem, every option with its number
 - [Replicating members and records](record-replication.md)
 - [Broadcasting records within a packet budget](record-broadcast.md)
 - [Templates as entries of a multi-value register](register.md)
+- [One sync protocol for the log](sync.md)
 - [A fixed quorum confirms changes](quorum.md)
 - [Editing a template from two computers](template-history.md)
 - [A quorum read after a start, a pause or an outage](quorum-reads.md), which replaced [the template check](template-freshness.md)

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 /// With two, every peer has a synced peer other than itself.
 pub const SYNCED_PEER_COUNT: usize = 2;
-/// After this time a box without a synced peer tells its peers the versions of its templates.
+/// After this time a box without a synced peer answers their periodic comparisons.
 pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct RevocationSyncGate {

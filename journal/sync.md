@@ -1,0 +1,63 @@
+# One sync protocol for the log
+
+## Problem
+
+In 0.7.0 a template reached a box by a push, by the broadcast tree, by the tree's fallback pushes, by four kinds of comparison, or by a check's download. Which one ran depended on the size of the mesh.
+The text was part of its record, so a box behind a slow link learned of an edit only with the whole text. That needed proofs and notices of their own, and every revision stayed in memory.
+The [register](register.md) separates an entry of about 270 bytes from its blob. Both had to spread within the old tests' budgets: under 10 packets per box for a text of three chunks, and under 12 for an edit.
+
+## Design
+
+- **Entries** are pushed over the existing links, and every push and comparison carries a digest of the whole set. An unknown digest causes a pull, which compares ranges of IDs with a fanout of 32.
+  The digest is a hash of the sorted IDs, because a member could sign entries whose XOR equals that of the operator's.
+- **A failed link** is retried by the records' comparison, which carries the log's digest. A second retry loop would double the path discoveries for every dead box.
+- **Blobs** are pulled in windows of eight chunks. A box holds an entry back for up to 2 s, so that one push usually offers both.
+  The digest's packet lists the blobs that a box lacks, with the age of their last offer. That shows who is a holder, and replaces the edit notices.
+- **An encoding** is the difference from a base that the requester names, or else from a similar text that the origin finds by MinHash. It is deterministic, so the chunks of several holders add up.
+  If their sum is invalid, each holder's chunks are kept apart from then on.
+- **Flash** has immutable segments, merged like a binary counter, and one file per blob. A segment lists the earlier ones, so a box that has lost one stops voting.
+
+`SyncMachine` and `BlobDownloads` perform no I/O and take the time as a parameter. The first is generic over the item's ID.
+
+## Results
+
+600 boxes that run only the mesh, in the simulator's `building`, seeds 1 to 3, once with free routing and once with `HwmpConfig::PRESCRIBED`. Each cell is the range of those six runs.
+Texts are random letters. 0.7.0 had its tree built. A delay runs from the start of the command until it has returned and the last box has the text. Packets exclude the periodic ones.
+
+| | Packets per box, 0.7.0 | Now | Delay (s), 0.7.0 | Now |
+| --- | --- | --- | --- | --- |
+| Idle, whole mesh per second | 54.7 to 55.3 | 54.7 to 55.6 | | |
+| New text of 5 KB | 9.8 to 13.8 | 10.5 to 10.8, once 20.6 | 3.8 to 5.7 | 3.5 to 4.4, once 13.6 |
+| New text of 30 KB | 31.2 to 42.7 | 28.2 to 29.9 | 7.6 to 9.9 | 8.4 to 10.4 |
+| Edit of that text | 6.7 to 6.8 | 8.3 to 8.5 | 0.7 to 6.5 | 2.2 to 6.1 |
+| 5 KB after a fifth of the boxes failed | 32.4 to 33.1 | 29.4 to 30.0 | 7.9 to 22.4 | 10.8 to 16.2 |
+
+An edit costs a quarter more than over the tree, and its command waits for nine boxes instead of three. The run with 20.6 packets was not traced.
+
+`test-mixed-mesh.sh` upgraded eight real processes of 0.7.0 one at a time, on a loaded machine. All 1,918 prompts got the expected answer. Two took over 2 s, and the slower one 17 s.
+
+## What each step gained
+
+200 boxes, one seed, entries appended without a quorum. Cells are packets per box and text.
+
+| Version | 5 KB | Edit | 7 KB every second | 20 texts at once on 2 Mbps: seconds to the last box |
+| --- | --- | --- | --- | --- |
+| Every push has a response | 12.7 | 10.6 | 10.3 | 74 |
+| A crossing push or a blob's request acknowledges it; four chunks per request in congestion | 10.5 | 8.9 | 8.6 | 82 |
+| Pushes end stale links; nearby holders displace distant ones | 9.6 | 8.1 | 8.5 | 32 |
+
+- I expected six packets for the links, and measured 8.5. About 80 of 280 distant pushes exceeded the ring's 200. I attribute them to links whose `Unlink` was lost, which only a record's push used to repair.
+- I took the slow burst for a lack of airtime, and a larger window did not help. 95 % of the texts had arrived after 30 s. The tail ended once a nearby holder could displace a distant request that was waiting for its permit.
+- With a quorum, that burst failed altogether: each of 20 commands read, polled and sent its text to each of 15 members. Concurrent merges now share their requests, one poll covers all entries, and members take texts from their neighbors.
+  That gave 426 packets per box. Offering the blobs of 1.5 s in one push gave 381.
+
+## What else failed
+
+- A request was charged for a whole window, so a joining box waited 0.5 s for each text of 30 bytes on a loaded machine.
+- Five parallel downloads at 100 kbit/s timed out behind each other, and two requests got a 503. Any arriving chunk now extends the others' timeouts.
+- At 90 % loss, a join stopped repeating its packets once the member list was complete, before it had the texts.
+- Segments first had a plain checksum. An imported entry has no signature, so a box that was moved to another building would have loaded its old templates there.
+
+## Not done
+
+Revocations and members still use the records' own pushes and comparisons, and the reconciler's search. The tests of their deadlines flip with small shifts, so they were not moved together with the templates.
