@@ -12,7 +12,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
-from conftest import API_KEY, BINARY_DIRECTORY, run_box, wait_until
+from conftest import API_KEY, BINARY_DIRECTORY, REPOSITORY, run_box, wait_until
 from playwright.sync_api import Page, expect
 
 from bench.audit.mesh import reserve_port
@@ -25,6 +25,8 @@ HOUSE_TEXT = " ".join(f"Rule {index}: the laundry room closes at ten." for index
 # New blocks reach the neighbors' catalogs within this time.
 CATALOG_DELAY_S = 30
 PHONE_WIDTH_PX = 390
+OPERATOR_KEY_OPTION = "--operator-key=operator.key"
+LONGEST_LABEL = "W" * 64
 
 
 def run_command(directory: Path, *arguments: str) -> str:
@@ -57,6 +59,56 @@ def mesh_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
         (directory / "house.txt").write_text(" ".join(f"rule{index}" for index in range(600)))
         run_command(directory, "template", "publish", "house.txt", "--yes", key_option)
         yield directory
+
+
+class RestartableMesh:
+    """Four stand-in boxes, of which a test can stop, kill and reconfigure each."""
+
+    def __init__(self, directory: Path, stack: ExitStack) -> None:
+        self.directory = directory
+        self.port = reserve_port(stack, socket.SOCK_DGRAM)
+        self.box_stacks = [stack.enter_context(ExitStack()) for _ in range(4)]
+        run_command(directory, "init", OPERATOR_KEY_OPTION)
+        run_command(directory, "invite", "invitation", OPERATOR_KEY_OPTION, f"--join-address=127.79.1.1:{self.port}")
+        for index, label in enumerate([LONGEST_LABEL, "1B", "1C", "1D"]):
+            run_command(
+                directory, "join", "invitation", "--keep-invitation", f"--label={label}", f"--data-directory=box{index}"
+            )
+            self.restart_box(index)
+        for index in range(4):
+            self.wait_for_neighbors(index)
+        self.publish_template("house")
+
+    def restart_box(self, index: int, settings: str = "") -> None:
+        self.stop_box(index)
+        settings += (
+            f'\nmesh.listen_address = "127.79.1.{index + 1}:{self.port}"\n'
+            "lab.stand_in = { prefill_tokens_per_s = 2000.0, decode_time_s = 0.5 }"
+        )
+        self.box_stacks[index].enter_context(run_box(self.directory / f"box{index}", settings))
+
+    def stop_box(self, index: int) -> None:
+        self.box_stacks[index].close()
+
+    def kill_box(self, index: int) -> None:
+        os.kill(json.loads((self.directory / f"box{index}/endpoint.json").read_text())["pid"], signal.SIGKILL)
+
+    def wait_for_neighbors(self, index: int) -> None:
+        arguments = ["status", "--json", f"--data-directory=box{index}"]
+        wait_until(lambda: len(json.loads(run_command(self.directory, *arguments))["neighbors"]) == 3)
+
+    def publish_template(self, name: str) -> None:
+        (self.directory / f"{name}.txt").write_text(" ".join(f"{name}{index}" for index in range(300)))
+        run_command(self.directory, "template", "publish", f"{name}.txt", "--yes", OPERATOR_KEY_OPTION)
+
+    def create_link(self, index: int) -> str:
+        return run_command(self.directory, "dashboard", f"--data-directory=box{index}")
+
+
+@pytest.fixture
+def mesh(tmp_path: Path) -> Iterator[RestartableMesh]:
+    with ExitStack() as stack:
+        yield RestartableMesh(tmp_path, stack)
 
 
 @pytest.fixture(scope="module")
@@ -321,3 +373,131 @@ def test_truncated_answer_is_marked_and_survives_a_failed_refresh(mesh_directory
     expect(page.get_by_role("alert")).to_have_text("The box does not answer.")
     assert page.locator("#answers").is_visible()
     assert page.locator("#stop-button").is_visible()
+
+
+def test_failed_refresh_hides_the_old_figures_beside_an_answer(mesh_directory: Path, page: Page) -> None:
+    limit_answer_length(page)
+    page.goto(run_command(mesh_directory, "dashboard"))
+    ask_question(page, "Hello")
+    expect(page.locator("#answers")).to_contain_text("Answer began after")
+    page.route("**/status", lambda route: route.abort())
+    expect(page.get_by_role("alert")).to_have_text("The box does not answer.")
+    figures = ["#box-totals", "#box-templates", "#neighbors"]
+    assert [selector for selector in figures if page.locator(selector).is_visible()] == []
+    page.unroute("**/status")
+    for selector in figures:
+        expect(page.locator(selector)).to_be_visible()
+
+
+def test_answer_of_a_killed_box_is_labelled_incomplete(mesh: RestartableMesh, page: Page) -> None:
+    page.goto(mesh.create_link(0))
+    ask_question(page, "Hello")
+    expect(page.locator("#answers .answer-text")).not_to_be_empty()
+    mesh.kill_box(0)
+    expect(page.locator("#answers")).to_contain_text("The box does not answer.")
+    assert "This answer is incomplete." in page.locator("#answers").inner_text()
+
+
+def test_reload_keeps_the_selected_template(mesh: RestartableMesh, page: Page) -> None:
+    page.goto(mesh.create_link(0))
+    expect(page.get_by_label("Model")).to_have_value("house")
+    mesh.publish_template("garden")
+    for expected_name, next_name in [("house", "stand-in"), ("stand-in", "garden")]:
+        page.reload()
+        expect(page.locator("#model option")).to_have_count(3)
+        assert page.get_by_label("Model").input_value() == expected_name
+        page.get_by_label("Model").select_option(next_name)
+
+
+def test_box_without_neighbors_shows_their_silence_and_the_cause_of_its_wait(mesh: RestartableMesh, page: Page) -> None:
+    for index in range(4):
+        mesh.stop_box(index)
+    mesh.restart_box(0)
+    page.goto(mesh.create_link(0))
+    answers = page.locator("#neighbors td:nth-child(2)")
+    expect(answers).to_have_count(3)
+    assert set(answers.all_inner_texts()) <= {"Not since this box started", "No"}
+    ask_question(page, "When is the laundry room open?")
+    expect(page.locator(".wait")).to_contain_text("Checking for newer templates")
+
+    for index in range(1, 4):
+        mesh.restart_box(index)
+    expect(answers).to_contain_text(["Yes, ", "Yes, ", "Yes, "])
+    expect(page.locator("#answers .answer-text")).not_to_be_empty()
+
+
+def test_revoked_box_says_that_its_neighbors_refuse_it(mesh: RestartableMesh, page: Page) -> None:
+    mesh.restart_box(3, "lab.isolation_timeout_s = 1")
+    page.goto(mesh.create_link(3))
+    expect(page.locator("#neighbors td")).to_have_count(12)
+    run_command(mesh.directory, "revoke", "1D", "--yes", OPERATOR_KEY_OPTION)
+    expect(page.locator("#box-problems")).to_contain_text("Ask the operator for a new invitation")
+    assert "catches up by itself" not in page.locator("#box-problems").inner_text()
+    assert page.locator("#neighbors td:nth-child(2)").all_inner_texts() == ["No, it refuses this box"] * 3
+
+
+def test_box_with_sharing_off_has_unknown_templates_and_model(mesh: RestartableMesh, page: Page) -> None:
+    mesh.restart_box(1, "mesh.sharing = false")
+    page.goto(run_command(mesh.directory, "dashboard", OPERATOR_KEY_OPTION))
+    row = page.locator("#boxes tr", has_text="1B")
+    expect(row).to_contain_text("OK, sharing off")
+    assert row.locator("td").nth(6).inner_text() == "Unknown"
+    assert "1 unknown" in page.locator("#adoption td").nth(2).inner_text()
+
+    page.goto(mesh.create_link(0))
+    expect(page.locator("#neighbors tr", has_text="1B").locator("td").last).to_have_text("Unknown: sharing off")
+
+
+def test_unconfirmed_naming_shows_no_command(mesh_directory: Path, page: Page) -> None:
+    """The box waits a minute for the quorum, so the test supplies its response."""
+    error = {"code": "unconfirmed", "message": "Repeat the command, or run `kvmesh quorum recover`"}
+    page.route(
+        "**/admin/named-templates",
+        lambda route: (
+            route.fulfill(status=503, json={"error": error}) if route.request.method == "POST" else route.continue_()
+        ),
+    )
+    page.goto(run_command(mesh_directory, "dashboard"))
+    page.get_by_text("Share a text of your own").click()
+    page.get_by_label("Template name").fill("recipes")
+    page.get_by_label("Template text").fill("Suggest a recipe.")
+    page.get_by_role("checkbox").check()
+    page.get_by_role("button", name="Share").click()
+    message = page.locator("#naming-result.problem").inner_text()
+    assert "saved on this box" in message
+    assert not re.search("command|kvmesh", message)
+    expect(page.get_by_label("Template text")).to_have_value("Suggest a recipe.")
+
+
+def list_overflowing_elements(page: Page, selector: str) -> list[str]:
+    """Return the markup of the page and of each match of selector, if it is wider than its box."""
+    script = "elements => elements.filter(e => e.scrollWidth > e.clientWidth).map(e => e.outerHTML.slice(0, 80))"
+    return list(page.locator(f"html, {selector}").evaluate_all(script))
+
+
+def test_longest_label_and_template_name_fit_a_phone(mesh: RestartableMesh, page: Page) -> None:
+    name = "w" * 60
+    mesh.publish_template(name)
+    page.set_viewport_size({"width": PHONE_WIDTH_PX, "height": 844})
+    for index, table in [(0, "#box-templates"), (1, "#neighbors")]:
+        page.goto(mesh.create_link(index))
+        expect(page.locator(table)).to_contain_text(re.compile(name, re.IGNORECASE))
+        page.get_by_label("Model").select_option(name)
+        assert list_overflowing_elements(page, "#box-view .scroll") == []
+
+    page.goto(run_command(mesh.directory, "dashboard", OPERATOR_KEY_OPTION))
+    page.locator("#adoption tr", has_text=name).get_by_role("button").click()
+    expect(page.locator("#selection-button")).to_contain_text(name)
+    # The table of the boxes has ten columns, and scrolls.
+    assert list_overflowing_elements(page, "#building-view .scroll:not(:has(#boxes)), #selection-button") == []
+
+
+def test_lab_report_fits_a_phone(page: Page, tmp_path: Path) -> None:
+    workload_path = REPOSITORY / "crates/kvmesh-lab/tests/cli/faults.jsonl"
+    subprocess.run(
+        [BINARY_DIRECTORY / "kvmesh-lab", "simulate", workload_path, "--output-directory", tmp_path], check=True
+    )
+    page.set_viewport_size({"width": PHONE_WIDTH_PX, "height": 844})
+    page.set_content((tmp_path / "report.html").read_text())
+    expect(page.locator("table")).to_have_count(3)
+    assert list_overflowing_elements(page, "pre, figure") == []

@@ -11,8 +11,8 @@ use crate::evidence::{CONTROL_WINDOW_S, Evidence};
 
 const STYLE: &str = "\
 :root{color-scheme:light dark}\
-body{font:15px/1.5 system-ui,sans-serif;max-width:66rem;margin:2rem auto;padding:0 1rem}\
-table{border-collapse:collapse;font-variant-numeric:tabular-nums}\
+body{font:15px/1.5 system-ui,sans-serif;max-width:66rem;margin:2rem auto;padding:0 1rem;overflow-wrap:break-word}\
+table{display:block;overflow-x:auto;border-collapse:collapse;font-variant-numeric:tabular-nums}\
 td,th{padding:.15rem .7rem;text-align:right;border-bottom:1px solid #8884}\
 td:first-child,th:first-child{text-align:left}\
 figure{display:inline-block;width:31rem;max-width:100%;margin:1rem 1rem 0 0}\

@@ -44,11 +44,11 @@ pub enum NameError {
     #[error("the building's named texts would exceed their limit of {MAX_TOTAL_BYTES} bytes")]
     TotalQuotaExceeded,
     #[error(
-        "nothing was changed: this box has named too many texts without reaching the quorum; repeat the command once it does"
+        "nothing was changed: this box has named too many texts without reaching the quorum; try again once it does"
     )]
     QuorumRequired,
     #[error(
-        "nothing was changed: the rate limit for naming texts is reached; repeat the command in a few hours"
+        "nothing was changed: the rate limit for naming texts is reached; try again in a few hours"
     )]
     RateLimitExceeded,
     #[error("this box is not a member of the mesh, so it can neither name nor withdraw a text")]

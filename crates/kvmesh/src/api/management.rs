@@ -55,16 +55,14 @@ async fn get_local_status(
     if let Some(mesh) = server.node.mesh() {
         mesh.currency().check_currency(is_probe).await;
     }
+    let (node, join_addresses) = (&server.node, &server.mesh_settings.join_addresses);
     let probe = match is_probe {
-        true => Some(
-            ProbeResult::measure(
-                &server.node,
-                &*server.disk,
-                &server.mesh_settings.join_addresses,
-            )
-            .await,
-        ),
-        false => None,
+        true => Some(Arc::new(
+            ProbeResult::measure(node, &*server.disk, join_addresses).await,
+        )),
+        false => server
+            .outage_probe
+            .poll_result(node, &server.disk, join_addresses),
     };
     let texts = server.shared_texts.get_loaded_texts();
     // Any client can mark a text, and so may read those that clients marked.
@@ -80,7 +78,7 @@ async fn get_local_status(
         texts.unwrap_or_default().into_keys().collect(),
         marked_texts,
         &server.mesh_settings,
-        probe,
+        probe.as_deref(),
     );
     status.session_id = Some(server.access_policy.derive_session_id());
     status.plain_http_warning = server.access_policy.describe_plain_exposure();

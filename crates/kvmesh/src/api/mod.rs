@@ -41,6 +41,7 @@ use serde_json::json;
 use crate::config::{Config, MeshSettings};
 use crate::shared_texts::SharedTexts;
 use crate::status::grant::GrantLedger;
+use crate::status::probe::OutageProbe;
 use crate::status::{Poller, Reporter, answer_status_requests};
 use access::AccessPolicy;
 use admission::Admission;
@@ -56,6 +57,7 @@ struct Server {
     schema_queue: ProcessQueue,
     disk: Arc<dyn Disk>,
     reporter: Reporter,
+    outage_probe: OutageProbe,
     grant_ledger: Arc<GrantLedger>,
     /// `None` on a box that is not enrolled.
     poller: Option<Poller>,
@@ -93,6 +95,7 @@ pub async fn create_router(
         schema_queue: ProcessQueue::default(),
         disk: platform.disk.clone(),
         reporter,
+        outage_probe: OutageProbe::default(),
         grant_ledger,
         poller: node.mesh().cloned().map(Poller::new),
         shared_texts: SharedTexts::load(node.clone(), platform.disk).await,

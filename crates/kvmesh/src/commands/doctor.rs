@@ -156,10 +156,10 @@ fn describe_neighbor(neighbor: &NeighborStatus) -> String {
         },
         neighbor.bytes_per_s * 8e-6,
         neighbor.round_trip_time_s * 1e3,
-        if neighbor.has_same_fingerprint {
-            ""
-        } else {
-            ", different fingerprint"
+        match (neighbor.has_same_fingerprint, neighbor.is_sharing) {
+            (true, _) => "",
+            (false, true) => ", different fingerprint",
+            (false, false) => ", sharing off",
         }
     )
 }

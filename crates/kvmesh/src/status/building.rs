@@ -150,6 +150,9 @@ pub struct BoxStatus {
     pub evidence: Vec<VerifiedEvidence>,
     /// Of the texts in [`BuildingStatus::templates`], those whose state the box has saved.
     pub cached_template_count: usize,
+    /// `false` for a box that does not share, or has not reported on every text.
+    #[serde(default)]
+    pub is_cache_known: bool,
     pub report: Option<BoxReport>,
     pub waits: Option<BoxWaits>,
     #[serde(skip)]
@@ -171,6 +174,9 @@ pub struct TemplateAdoption {
     /// Boxes that have not reported on this text.
     #[serde(default)]
     pub unknown_count: usize,
+    /// Those, and the boxes with this text that do not share, and so hide whether they have its state.
+    #[serde(default)]
+    pub unknown_cached_count: usize,
 }
 
 impl TemplateAdoption {
@@ -216,8 +222,8 @@ impl BuildingStatus {
         let wait_reports: Vec<_> = (members.iter())
             .filter_map(|member| results.get(&member.id)?.waits.clone())
             .collect();
-        let boxes = describe_boxes(mesh, &members, results);
         let templates = &node_status.published_templates;
+        let boxes = describe_boxes(mesh, &members, results, templates.len());
         let mut releases = BTreeMap::new();
         for report in boxes.iter().filter_map(|status| status.report.as_ref()) {
             *releases.entry(describe_release(report)).or_default() += 1;
@@ -287,6 +293,7 @@ fn describe_boxes(
     mesh: &Mesh,
     members: &[Arc<Member>],
     mut results: BTreeMap<NodeId, PollResult>,
+    template_count: usize,
 ) -> Vec<BoxStatus> {
     let summary = MeshSummary::new(members);
     let mut evidence_by_box = collect_evidence(mesh);
@@ -345,6 +352,9 @@ fn describe_boxes(
             problems,
             evidence,
             cached_template_count: inventory.count_cached(),
+            is_cache_known: report.as_ref().is_some_and(|(report, _)| report.is_sharing)
+                && (0..template_count)
+                    .all(|index| inventory.get_state(index) != TemplateState::Unknown),
             inventory,
             waits: waits.as_ref().and_then(BoxWaits::new),
             report: report.map(|(report, _)| report),
@@ -394,7 +404,15 @@ fn count_adoption(
                 .count()
         };
         let cached_count = count_boxes(TemplateState::Cached);
+        let is_state_unknown = |status: &&BoxStatus| match status.inventory.get_state(index) {
+            TemplateState::Received => status
+                .report
+                .as_ref()
+                .is_some_and(|report| !report.is_sharing),
+            state => state == TemplateState::Unknown,
+        };
         TemplateAdoption {
+            unknown_cached_count: boxes.iter().filter(is_state_unknown).count(),
             name: template.name.clone(),
             version: template.version,
             is_staged: template.is_staged,

@@ -14,7 +14,7 @@ use super::building::list_invitation_warnings;
 use super::probe::{ProbeOutcome, ProbeResult};
 use super::problems::{MeshSummary, find_problems};
 use super::quorum::list_quorum_warnings;
-use super::report::BoxReport;
+use super::report::{BoxReport, is_sharing_member};
 use super::waits::WaitSummary;
 use super::{Problem, ProblemKind, Reporter, count_reachable, list_neighbors};
 use crate::config::MeshSettings;
@@ -69,6 +69,14 @@ pub struct Membership {
 pub struct NeighborStatus {
     pub label: String,
     pub is_reachable: bool,
+    /// A probe has found it running, but it answers only members.
+    #[serde(default)]
+    pub is_refusing: bool,
+    /// The age of its last datagram. `None` if it has sent none since this box started.
+    pub last_heard_s: Option<u64>,
+    /// If not, its fingerprint is unknown.
+    #[serde(default)]
+    pub is_sharing: bool,
     pub has_same_fingerprint: bool,
     pub bytes_per_s: f64,
     pub round_trip_time_s: f64,
@@ -80,7 +88,7 @@ impl LocalStatus {
         shared_texts: Vec<String>,
         mut marked_texts: Vec<Arc<str>>,
         mesh_settings: &MeshSettings,
-        probe: Option<ProbeResult>,
+        probe: Option<&ProbeResult>,
     ) -> Self {
         let node = &reporter.node;
         let mut node_status = node.get_status();
@@ -94,7 +102,7 @@ impl LocalStatus {
             .unwrap_or_default();
         let find_member = |id: NodeId| members.iter().find(|member| member.id == id);
         let mut neighbors = list_neighbors(node);
-        if let Some(probe) = &probe {
+        if let Some(probe) = probe {
             for neighbor in &mut neighbors {
                 neighbor.is_reachable = probe
                     .is_reachable(&neighbor.id)
@@ -104,7 +112,7 @@ impl LocalStatus {
             report.failed_save_count += u64::from(!probe.is_flash_writable);
         }
         let mut problems = find_problems(&report, &MeshSummary::new(&members));
-        let outcome = probe.as_ref().and_then(|probe| probe.get_best_outcome());
+        let outcome = probe.and_then(ProbeResult::get_best_outcome);
         if outcome == Some(ProbeOutcome::AwaitsSyncedPeer) {
             let summary = "This box or its neighbor has restarted and has reached no third box, so they share nothing yet";
             problems.push(Problem::new(ProblemKind::NoSyncedPeer, summary));
@@ -137,9 +145,15 @@ impl LocalStatus {
         problems.sort_by_key(|problem| problem.code);
         let neighbors = neighbors.into_iter().filter_map(|neighbor| {
             let member = find_member(neighbor.id)?;
+            let peer_status = node.mesh()?.transport().peers().get_status(&neighbor.id);
             Some(NeighborStatus {
                 label: member.label.clone(),
                 is_reachable: neighbor.is_reachable,
+                is_refusing: probe.is_some_and(|probe| probe.is_refusing(&neighbor.id)),
+                last_heard_s: peer_status
+                    .receive_time
+                    .map(|time| time.elapsed().as_secs()),
+                is_sharing: is_sharing_member(member),
                 has_same_fingerprint: member.fingerprint == report.fingerprint,
                 bytes_per_s: neighbor.path.bytes_per_s.min(f64::MAX),
                 round_trip_time_s: neighbor.path.round_trip_time.as_secs_f64(),
@@ -160,9 +174,7 @@ impl LocalStatus {
                 member_count: members.len(),
                 invitation_warnings: list_invitation_warnings(mesh),
                 quorum_warnings: list_quorum_warnings(mesh, |id| {
-                    probe
-                        .as_ref()
-                        .is_some_and(|probe| probe.silent_quorum_members.contains(id))
+                    probe.is_some_and(|probe| probe.silent_quorum_members.contains(id))
                 }),
             }),
             session_id: None,

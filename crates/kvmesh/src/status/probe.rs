@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, join3};
@@ -9,14 +10,17 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_node::Node;
 use kvmesh_platform::Disk;
-use tokio::time::timeout;
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 
-use super::list_neighbors;
 use super::protocol::request_report;
+use super::{count_reachable, list_neighbors};
 
 const WRITE_CHECK_PATH: &str = "state/write-check";
 const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(3);
 const PING_TIMEOUT: Duration = Duration::from_secs(4);
+/// Between the starts of automatic probes. A result is used for two intervals.
+const OUTAGE_PROBE_INTERVAL: Duration = Duration::from_secs(60);
 
 /// The best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -82,11 +86,61 @@ impl ProbeResult {
         ))
     }
 
+    pub fn is_refusing(&self, id: &NodeId) -> bool {
+        self.neighbor_outcomes.get(id) == Some(&ProbeOutcome::Refused)
+    }
+
     /// Returns the best outcome of any box.
     pub fn get_best_outcome(&self) -> Option<ProbeOutcome> {
         (self.neighbor_outcomes.values().chain(&self.join_outcomes))
             .min()
             .copied()
+    }
+}
+
+/// Probes while the status of a box that reaches no other is viewed. Other boxes tell a revoked one
+/// nothing, so only a probe distinguishes a revocation from an outage.
+#[derive(Clone, Default)]
+pub struct OutageProbe(Arc<Mutex<OutageProbeState>>);
+
+#[derive(Default)]
+struct OutageProbeState {
+    start_time: Option<Instant>,
+    /// With the time at which its probe started.
+    result: Option<(Arc<ProbeResult>, Instant)>,
+}
+
+impl OutageProbe {
+    /// Starts a probe if one is due, and returns the latest result without waiting.
+    pub fn poll_result(
+        &self,
+        node: &Node,
+        disk: &Arc<dyn Disk>,
+        join_addresses: &[SocketAddr],
+    ) -> Option<Arc<ProbeResult>> {
+        let neighbors = list_neighbors(node);
+        let has_outage = node.mesh()?.is_isolated()
+            || (!neighbors.is_empty() && count_reachable(&neighbors) == 0);
+        let mut state = self.0.lock();
+        // With sharing off, no packet may reveal that the resident has opened the page.
+        if !has_outage || node.neighbors().is_none() {
+            state.result = None;
+            return None;
+        }
+        if state
+            .start_time
+            .is_none_or(|time| time.elapsed() >= OUTAGE_PROBE_INTERVAL)
+        {
+            let start_time = *state.start_time.insert(Instant::now());
+            let (probe, node, disk) = (self.clone(), node.clone(), disk.clone());
+            let join_addresses = join_addresses.to_vec();
+            tokio::spawn(async move {
+                let result = ProbeResult::measure(&node, &*disk, &join_addresses).await;
+                probe.0.lock().result = Some((Arc::new(result), start_time));
+            });
+        }
+        let (result, start_time) = state.result.clone()?;
+        (start_time.elapsed() < 2 * OUTAGE_PROBE_INTERVAL).then_some(result)
     }
 }
 

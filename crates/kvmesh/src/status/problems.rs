@@ -61,7 +61,7 @@ impl ProblemKind {
             Self::NoSyncedPeer => ("Waiting for a third box",
                 "Start another box of the building, or have the operator revoke those that are gone for good."),
             Self::Isolated => ("Cut off",
-                "Check the box's Wi-Fi, and that other boxes are running. It catches up by itself."),
+                "Check the box's Wi-Fi, and that other boxes are running. It catches up by itself unless the operator has revoked it, which `kvmesh doctor` tells."),
             Self::NotCurrent => ("Templates not checked",
                 "It answers with the texts that it has, and keeps trying. Check its Wi-Fi. If that works, too many quorum members are off, which the operator's `kvmesh status --building` lists."),
             Self::WrongState => ("Sent wrong state",

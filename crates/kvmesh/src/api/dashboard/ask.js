@@ -6,16 +6,19 @@ import {
 
 const TOKEN_SOURCES = { local: "from this box", fetched: "from neighbors", computed: "computed" };
 const RENDER_INTERVAL_MS = 250;
+const MODEL_STORAGE_KEY = "model";
 
 const modelSelect = getElement("model");
 let modelNames = [];
 let answerController = null;
 let prefillController = null;
 
-// A selected template that is removed stays selected, because another one would change the answers.
+// The selection survives a reload and its template's removal, because another would change the answers.
 export function renderModels(names, defaultName) {
   modelNames = names;
-  const selectedName = modelSelect.value || defaultName;
+  const selectedName = modelSelect.value || (localStorage.getItem(MODEL_STORAGE_KEY) ?? defaultName);
+  // Unless the resident has selected the bare model, the first published template may replace it.
+  if (selectedName !== names[0]) localStorage.setItem(MODEL_STORAGE_KEY, selectedName);
   const isRemoved = !names.includes(selectedName);
   const options = names.map((name) => new Option(name, name));
   if (isRemoved) options.push(new Option(`${selectedName} (removed)`, selectedName));
@@ -150,6 +153,7 @@ async function askQuestion(event) {
     }
     answer.append(...createSummaryElements(finalLine, indicator.waitSeconds));
   } catch (error) {
+    if (textElement.textContent) answer.append(createElement("div", "problem", "This answer is incomplete."));
     answer.append(createElement("div", "problem", answerController.signal.aborted ? "Stopped." : describeError(error)));
     if (!textElement.textContent) input.value ||= content;
   }
@@ -158,6 +162,7 @@ async function askQuestion(event) {
 }
 
 modelSelect.addEventListener("change", () => {
+  localStorage.setItem(MODEL_STORAGE_KEY, modelSelect.value);
   renderModels(modelNames);
   prefillTemplate();
 });

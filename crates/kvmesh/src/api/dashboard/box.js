@@ -3,8 +3,8 @@
 import { renderModels } from "./ask.js";
 import { isNamedTemplate, refreshNamedTemplates } from "./named-templates.js";
 import {
-  createElement, createMessage, fetchJson, formatBytes, formatDuration, formatTemplateName, getElement,
-  renderChildren, renderTable, renderTotals,
+  createElement, createMessage, fetchJson, formatAge, formatBytes, formatDuration, formatTemplateName,
+  getElement, renderChildren, renderTable, renderTotals,
 } from "./page.js";
 
 function describeSharing({ membership, report, node }) {
@@ -39,6 +39,11 @@ function createMarkedTextElement(text) {
   return createElement("div", "answer", createElement("strong", "", "Marked as shareable on this box"), createElement("p", "answer-text marked-text", text));
 }
 
+function describeContact({ is_reachable, is_refusing, last_heard_s }) {
+  if (!is_reachable) return is_refusing ? "No, it refuses this box" : "No";
+  return last_heard_s == null ? "Not since this box started" : `Yes, ${formatAge(last_heard_s).toLowerCase()}`;
+}
+
 export async function refreshBox() {
   const [status, models] = await Promise.all([fetchJson("status"), fetchJson("v1/models")]);
   const { report, node } = status;
@@ -66,11 +71,11 @@ export async function refreshBox() {
     ]),
     ...status.shared_texts.map((name) => [name, report.is_sharing ? "You" : "Nobody, while sharing is off", "Not tracked"]),
   ]);
-  renderTable("neighbors", ["Flat", "Answered when last contacted", "Link rate", "Same model"], status.neighbors.map((neighbor) => [
+  renderTable("neighbors", ["Flat", "Answers", "Link rate", "Same model"], status.neighbors.map((neighbor) => [
     neighbor.label,
-    neighbor.is_reachable ? "Yes" : "No",
+    describeContact(neighbor),
     `${((neighbor.bytes_per_s * 8) / 1e6).toFixed(1)} Mbps`,
-    neighbor.has_same_fingerprint ? "Yes" : "No",
+    !neighbor.is_sharing ? "Unknown: sharing off" : neighbor.has_same_fingerprint ? "Yes" : "No",
   ]));
   const names = models.data.map((model) => model.id);
   // The first name is the bare model. Another resident's text is used only if this one selects it.

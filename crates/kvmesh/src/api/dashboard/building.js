@@ -1,8 +1,8 @@
 // The operator's view of the building. The box filters and counts, so a refresh is small at any size.
 
 import {
-  ABSENT, createElement, createMessage, fetchJson, formatBytes, formatDuration, formatTemplateName, getElement,
-  renderChildren, renderTable, renderTotals,
+  ABSENT, createElement, createMessage, fetchJson, formatAge, formatBytes, formatDuration, formatTemplateName,
+  getElement, renderChildren, renderTable, renderTotals,
 } from "./page.js";
 
 const PAGE_ROW_COUNT = 20;
@@ -88,11 +88,13 @@ function createLackButton(template) {
   return createSelectButton(template.is_staged ? "lacks_staged" : "lacks", template.name, title, "Show the others");
 }
 
+const formatUnknownCount = (count) => (count ? `, ${count} unknown` : "");
+
 function renderProgress({ totals, templates, template_count, releases }) {
   renderTable("adoption", ["Template", "Boxes with the text", "Boxes that have computed it"], templates.map((template) => [
     formatTemplateName(template),
-    createElement("span", "", createProgress(template.received_count, totals.box_count), template.unknown_count ? `, ${template.unknown_count} unknown` : ""),
-    createElement("span", "", createProgress(template.cached_count, totals.box_count), template.cached_count < totals.box_count ? createLackButton(template) : ""),
+    createElement("span", "", createProgress(template.received_count, totals.box_count), formatUnknownCount(template.unknown_count)),
+    createElement("span", "", createProgress(template.cached_count, totals.box_count), formatUnknownCount(template.unknown_cached_count), template.cached_count < totals.box_count ? createLackButton(template) : ""),
   ]));
   getElement("more-templates-button").hidden = templates.length === template_count;
   getElement("more-templates-button").textContent = `Show more of the ${template_count} texts`;
@@ -113,10 +115,10 @@ function renderBoxes({ boxes, template_count, includes_usage, matching_count }) 
     Flat: (box) => box.label,
     ...(includes_usage ? { "Wait: p50 / p99": (box) => formatWaits(box.waits) } : {}),
     Health: describeHealth,
-    "Last seen": (box) => (box.last_seen_s == null ? ABSENT : box.last_seen_s < 10 ? "Just now" : `${formatDuration(box.last_seen_s)} ago`),
+    "Last seen": (box) => (box.last_seen_s == null ? ABSENT : formatAge(box.last_seen_s)),
     Version: ({ report }) => report?.version ?? ABSENT,
     Model: ({ report }) => (report ? createElement("div", "model-name", `${report.model_name} (${report.fingerprint.slice(0, 8)})`) : ABSENT),
-    Templates: (box) => (box.report ? `${box.cached_template_count} of ${template_count}` : ABSENT),
+    Templates: (box) => (box.is_cache_known ? `${box.cached_template_count} of ${template_count}` : "Unknown"),
   };
   const usageColumns = {
     "Free flash": ({ report }) => formatBytes(report?.flash_free_bytes),

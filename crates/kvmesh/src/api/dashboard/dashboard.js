@@ -22,6 +22,7 @@ async function refreshView() {
   // A failed refresh hides outdated figures, but not the resident's answers and the Stop button.
   const isVisible = !error || (viewName === "box" && getElement("answers").hasChildNodes());
   for (const name of ["box", "building"]) getElement(`${name}-view`).hidden = name !== viewName || !isVisible;
+  getElement("box-view").classList.toggle("outdated", Boolean(error));
 }
 
 // `kvmesh dashboard` prints a link with a token in the fragment, which browsers do not send.

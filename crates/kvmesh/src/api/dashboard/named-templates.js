@@ -1,8 +1,11 @@
 // Lists the texts that residents have named, and lets this one name and withdraw texts.
 
-import { createElement, fetchJson, getElement, sendRequest } from "./page.js";
+import { createElement, describeError, fetchJson, getElement, sendRequest } from "./page.js";
 
 const ROUTE = "admin/named-templates";
+// Replaces the box's message, which is for the command line.
+const UNCONFIRMED_MESSAGE =
+  "The change is saved on this box and keeps spreading, but too few other boxes have confirmed it. Try again later, and tell the operator if this lasts.";
 
 // By the JSON of their entry. Reusing an element keeps its text open across refreshes.
 let entryElements = new Map();
@@ -12,8 +15,6 @@ export const isNamedTemplate = (modelName) => /:[0-9a-f]{32}$/.test(modelName);
 async function postJson(path, body) {
   return (await sendRequest(path, { method: "POST", body: JSON.stringify(body) })).json();
 }
-
-const describeError = (error) => (error instanceof TypeError ? "The box does not answer." : error.message);
 
 function showResult(className, textContent) {
   Object.assign(getElement("naming-result"), { className, textContent });
@@ -26,7 +27,7 @@ async function submitChange(button, sendChange) {
   try {
     showResult("", await sendChange());
   } catch (error) {
-    showResult("problem", describeError(error));
+    showResult("problem", error.code === "unconfirmed" ? UNCONFIRMED_MESSAGE : describeError(error));
   }
   button.disabled = false;
   dispatchEvent(new Event("refresh"));

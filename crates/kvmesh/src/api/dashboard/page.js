@@ -27,6 +27,10 @@ export function formatDuration(seconds) {
   return seconds >= 120 ? `${Math.round(seconds / 60)} min` : `${seconds.toFixed(seconds < 10 ? 1 : 0)} s`;
 }
 
+export function formatAge(seconds) {
+  return seconds < 10 ? "Just now" : `${formatDuration(seconds)} ago`;
+}
+
 export function formatTemplateName(template) {
   if (template.has_staged_edit) return `${template.name} (earlier text, in effect)`;
   return `${template.name} (version ${template.version}${template.is_staged ? ", staged" : ""})`;
@@ -77,7 +81,7 @@ export async function sendRequest(path, options = {}) {
   }
   if (needsKey) throw new Error("Open the link that `kvmesh dashboard` prints on the operator's computer.");
   const { error } = await response.json();
-  throw new Error(error.message ?? error);
+  throw Object.assign(new Error(error.message ?? error), { code: error.code });
 }
 
 export async function fetchJson(path) {
