@@ -167,6 +167,7 @@ impl PromptRunner {
         let mut prefill = Prefill {
             sources: job.state.sources,
             disk_deferral,
+            similar_block: self.household.find_similar_block(&job.layout),
             ..Prefill::new(&self.prefiller, sequence, &job.layout, goal, &interrupt)
         };
         let snapshot_range = suspended.as_ref().map(SuspendedSequence::token_range);

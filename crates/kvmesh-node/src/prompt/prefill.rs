@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use derive_new::new;
+use kvmesh_core::Token;
 use kvmesh_core::attestation::Provenance;
 use kvmesh_core::block::{SLICE_TOKENS, VerifiedBlock, VerifiedSlice};
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, Scope};
@@ -62,6 +63,15 @@ pub struct PromptGoal<'a> {
     pub monitor: &'a PromptMonitor,
 }
 
+/// A cached block of an earlier prompt, whose leading tokens are also those of this one.
+pub struct SimilarBlock {
+    pub id: BlockId,
+    /// Of the earlier prompt, from position 0.
+    pub tokens: Vec<Token>,
+    /// The aligned position up to which both prompts are equal.
+    pub common_end: usize,
+}
+
 /// What every [`Prefill`] of a node uses.
 #[derive(new)]
 pub struct Prefiller {
@@ -88,6 +98,7 @@ pub struct Prefill<'a> {
     /// A prompt's keys if all of it were marked. They find a pasted template's blocks, and never leave
     /// this struct.
     pub marked_layout: Option<Arc<Layout>>,
+    pub similar_block: Option<SimilarBlock>,
 }
 
 impl<'a> Prefill<'a> {
@@ -121,6 +132,7 @@ impl<'a> Prefill<'a> {
             has_import_failed: false,
             read_timeout: BLOCK_READ_TIMEOUT,
             disk_deferral: None,
+            similar_block: None,
         }
     }
 
@@ -198,6 +210,7 @@ impl<'a> Prefill<'a> {
             // Inside a block that is being computed, the cache has nothing new.
             let may_be_cached = !is_computing || self.get_position().is_multiple_of(BLOCK_TOKENS);
             if (may_be_cached && self.import_cached_blocks(usize::MAX).await?)
+                || self.import_similar_block().await?
                 || self.import_fetched_slices(buffer).await?
             {
                 is_computing = false;
@@ -282,7 +295,7 @@ impl<'a> Prefill<'a> {
             let slices = &cached.slices()[position % BLOCK_TOKENS / SLICE_TOKENS..];
             // Flash reads the next block while the engine decodes this one.
             let (token_count, next_read) = futures::join!(
-                self.import_slices(slices, cached.provenance()),
+                self.import_slices(layout.tokens(), slices, cached.provenance()),
                 read_block(cached.id().token_range().end),
             );
             self.sources.local_tokens += token_count?;
@@ -291,6 +304,43 @@ impl<'a> Prefill<'a> {
         }
         self.read_timeout = *read_timeout.lock();
         Ok(has_imported)
+    }
+
+    /// Imports the common part of `similar_block` once the position is in it. Returns whether it tried.
+    async fn import_similar_block(&mut self) -> Result<bool, EngineError> {
+        let position = self.get_position();
+        let is_reached = |similar: &mut SimilarBlock| similar.id.token_range().start <= position;
+        let Some(similar) = self.similar_block.take_if(is_reached) else {
+            return Ok(false);
+        };
+        let end = similar.common_end.min(self.get_import_limit());
+        // Fewer tokens are not worth a read.
+        if self.has_import_failed || position + SLICE_TOKENS > end {
+            return Ok(false);
+        }
+        let read_timeout = Mutex::new(self.read_timeout);
+        let read = self
+            .prefiller
+            .cache
+            .read_cached_block(&similar.id, ReadPriority::Prompt);
+        let read = async { self.interrupt.run_until_cancelled(read).await? };
+        let block = read_within_timeout(&read_timeout, read).await;
+        self.read_timeout = read_timeout.into_inner();
+        if let Some(block) = block {
+            let start = similar.id.token_range().start;
+            let indexes = (position - start) / SLICE_TOKENS..(end - start).div_ceil(SLICE_TOKENS);
+            self.import_slices(
+                &similar.tokens,
+                &block.slices()[indexes],
+                block.provenance(),
+            )
+            .await?;
+            if !self.has_import_failed {
+                self.sequence.truncate(end).await?;
+                self.sources.local_tokens += end - position;
+            }
+        }
+        Ok(true)
     }
 
     /// Appends decoded blocks until position `end` is reached, and returns whether there were any.
@@ -340,7 +390,9 @@ impl<'a> Prefill<'a> {
         {
             return Ok(false);
         }
-        let token_count = self.import_slices(&slices, &provenance).await?;
+        let token_count = self
+            .import_slices(self.layout.tokens(), &slices, &provenance)
+            .await?;
         self.sources.fetched_tokens += token_count;
         Ok(true)
     }
@@ -353,10 +405,11 @@ impl<'a> Prefill<'a> {
     /// position 0.
     async fn import_slices(
         &mut self,
+        tokens: &[Token],
         slices: &[VerifiedSlice],
         provenance: &Provenance,
     ) -> Result<usize, EngineError> {
-        let (tokens, position) = (self.layout.tokens(), self.get_position());
+        let position = self.get_position();
         let started_at = tokio::time::Instant::now();
         if let Err(error) = self.sequence.import(tokens, slices, provenance).await {
             tracing::warn!("cannot import state at token {position}; recomputing: {error}");

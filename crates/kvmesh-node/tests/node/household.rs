@@ -1,5 +1,7 @@
 //! What an idle box prepares for its own household.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use kvmesh_core::key::CacheSalt;
 use kvmesh_engine::{Message, Prompt, Role};
@@ -376,4 +378,31 @@ fn private_state_is_reused_only_with_the_same_cache_salt() {
         }
         assert_eq!(next_turn_sources[0], next_turn_sources[1]);
     });
+}
+
+#[test]
+fn changed_end_of_the_system_text_costs_no_block_after_other_work() {
+    for has_other_prompt in [false, true] {
+        run_simulation(async move {
+            let mesh = TestMesh::start(3, Settings::with_realistic_engine()).await;
+            let [house, devices] = ["house", "device"].map(|name| create_text(name, 600));
+            mesh.publish_template("house", &house).await;
+            sleep_seconds(60).await;
+            // The box that has fetched the template starts its audit right after the answer.
+            for index in 0..3 {
+                let create_timed_request =
+                    |time| create_request(&format!("{house}{devices}It is {time}"), 0);
+                mesh.ask(index, create_timed_request("08:00")).await;
+                if has_other_prompt {
+                    mesh.ask(index, create_request("Write a title.", 0)).await;
+                }
+                tokio::time::sleep(Duration::from_millis(50)).await;
+                let answer = mesh.ask(index, create_timed_request("08:01")).await;
+                assert!(
+                    answer.sources.computed_tokens <= QUESTION_TOKENS + 2,
+                    "node {index}, has_other_prompt {has_other_prompt}: {answer:?}"
+                );
+            }
+        });
+    }
 }
