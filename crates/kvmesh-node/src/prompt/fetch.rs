@@ -337,6 +337,14 @@ impl FetchSession<'_> {
             else {
                 continue;
             };
+            // A marked text needs two signers. The next box would otherwise start only after this answer.
+            if hints.is_empty()
+                && is_pending
+                && contact.is_none()
+                && layout.boundaries().is_marked()
+            {
+                continue;
+            }
             // A signed template has holders, so this rendezvous box may have lost its table.
             let advertisement = fetcher.advertisements.get_advertisement(&version);
             if hints.is_empty()

@@ -25,6 +25,8 @@ use crate::trust::Trust;
 
 /// Per peer, because a request with any invalid signature costs a tokenization and a connection.
 const EVIDENCE_INTERVAL: Duration = Duration::from_secs(5);
+/// Lets the first verifier's advertisement arrive.
+const BACKUP_ADVERTISEMENT_DELAY: Duration = Duration::from_secs(15);
 /// A requester is charged only once its text has arrived, and could fill all tasks by withholding texts.
 const MAX_REQUESTER_VERIFICATION_COUNT: usize = 16;
 
@@ -44,6 +46,8 @@ pub struct Verifier {
     verifications: TaskSet<(TemplateVersion, NodeId)>,
     #[new(default)]
     backup_pulls: TaskSet<TemplateVersion>,
+    #[new(default)]
+    backup_advertisements: TaskSet<TemplateVersion>,
     #[new(default)]
     evidence_collections: TaskSet<NodeId>,
     /// Of the requesters of each running verification. This box cannot check them yet.
@@ -149,9 +153,31 @@ impl Verifier {
                     this.relayed_attestations.lock().insert(version, Vec::new());
                     this.work.run_job(Purpose::Verification, template).await;
                     this.relayed_attestations.lock().remove(&version);
-                    this.advertiser.update_advertisement(version);
+                    this.update_advertisement(version, requester);
                 }
             })
+    }
+
+    /// The first verifier of a marked text advertises it. If that is `requester`, this box finishes
+    /// computing at the same time, and advertises only if no advertisement arrives.
+    pub fn update_advertisement(self: &Arc<Self>, version: TemplateVersion, requester: NodeId) {
+        let is_backup = requester != self.env.local_id()
+            && self
+                .templates
+                .get_published_index()
+                .find_by_anchor(version.anchor)
+                .is_empty()
+            && self.trust.select_verifiers(version.anchor).first() == Some(&requester);
+        if !is_backup {
+            self.advertiser.update_advertisement(version);
+        } else if self.trust.get_signed_certificate(version).is_some() {
+            let this = self.clone();
+            self.backup_advertisements
+                .spawn(&self.env.platform, version, async move {
+                    sleep(BACKUP_ADVERTISEMENT_DELAY).await;
+                    this.advertiser.update_advertisement(version);
+                });
+        }
     }
 
     /// The path to the first requester may be bad, and a trend cannot be advertised without the text.

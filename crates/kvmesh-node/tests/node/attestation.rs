@@ -714,3 +714,20 @@ fn audit_ends_although_prompts_keep_interrupting_it() {
         );
     });
 }
+
+#[test]
+fn text_is_verified_during_its_first_use_also_on_its_own_verifier() {
+    for first_user_rank in [0, 1, 2] {
+        run_simulation(async move {
+            let mesh = TestMesh::start(8, Settings::default()).await;
+            // It takes 14 s to compute, and 2.5 s to fetch.
+            let text = create_text("shared", 600);
+            let indexes = rank_verifier_indexes(8, &text);
+            mesh.ask(indexes[first_user_rank], create_marked_request(&text))
+                .await;
+            sleep_seconds(5).await;
+            let answer = mesh.ask(indexes[5], create_marked_request(&text)).await;
+            assert!(answer.ttft_s < 3.5, "rank {first_user_rank}: {answer:?}");
+        });
+    }
+}

@@ -147,7 +147,7 @@ impl RendezvousServer {
             reply.is_pending |= self.verifier.start_verification(version, requester);
             let is_published = self.advertisements.is_published_version(version);
             if is_published || !self.member_shares.is_member_share_spent(requester) {
-                self.advertiser.update_advertisement(version);
+                self.verifier.update_advertisement(version, requester);
             }
         }
         reply
