@@ -1,24 +1,20 @@
 //! Renders a chat with the model's Jinja template, and supplies what the template lacks.
 
-use std::io;
-
 use kvmesh_engine::{
     Message, REASONING_TAGS, Role, ToolCall, split_answer_prefix, split_at_tool_offset,
 };
 use minijinja::syntax::SyntaxConfig;
 use minijinja::value::{Kwargs, Serde};
 use minijinja::{Environment, Error, ErrorKind, State};
-use serde::Serialize;
 use serde_json::{Value, json};
 
 use crate::chat_markers::MarkedChat;
+use crate::python_json::{JsonStyle, apply_json_filter};
 use crate::tool_signature::format_signature;
 
 const TEMPLATE_NAME: &str = "chat";
 /// Bounds the instructions of one rendering.
 const MAX_FUEL: u64 = 20_000_000;
-/// Bounds what `tojson` allocates. Published templates use at most 4.
-const MAX_JSON_INDENT: usize = 16;
 /// For files without a template, as in llama.cpp.
 const CHATML_TEMPLATE: &str = "{% for message in messages %}<|im_start|>{{ message.role }}\n\
     {{ message.content }}<|im_end|>\n{% endfor %}<|im_start|>assistant\n";
@@ -102,13 +98,7 @@ impl ChatTemplate {
         environment.add_function("raise_exception", |message: String| {
             Err::<String, _>(Error::new(ErrorKind::InvalidOperation, message))
         });
-        environment.add_filter("tojson", |value: minijinja::Value, options: Kwargs| {
-            let indent: Option<usize> = options.get("indent")?;
-            Ok::<_, Error>(format_json(
-                &value,
-                indent.map(|width| width.min(MAX_JSON_INDENT)),
-            ))
-        });
+        environment.add_filter("tojson", apply_json_filter);
         environment.add_template_owned(
             TEMPLATE_NAME,
             replace_generation_tags(source.as_deref().unwrap_or(CHATML_TEMPLATE)),
@@ -311,7 +301,7 @@ fn inline_calls(messages: &mut Vec<Message>) {
         for call in std::mem::take(&mut message.tool_calls) {
             let element = format!(
                 "<tool_call>{}</tool_call>",
-                format_json(&convert_tool_call(&call), None)
+                JsonStyle::default().format_value(&convert_tool_call(&call))
             );
             append_paragraph(&mut message.content, &element);
         }
@@ -435,50 +425,5 @@ fn escape_json(value: &Value, escape: EscapeText) -> Value {
             .map(|(key, item)| (escape(key), escape_json(item, escape)))
             .collect(),
         scalar => scalar.clone(),
-    }
-}
-
-/// Formats like Python's `json.dumps`, which models were trained on. minijinja's own filter would
-/// escape HTML characters.
-fn format_json(value: &impl Serialize, indent: Option<usize>) -> String {
-    use serde_json::ser::{PrettyFormatter, Serializer};
-    let mut bytes = Vec::new();
-    let result = match indent {
-        None => value.serialize(&mut Serializer::with_formatter(&mut bytes, SpacedFormatter)),
-        Some(width) => {
-            let indent = vec![b' '; width];
-            value.serialize(&mut Serializer::with_formatter(
-                &mut bytes,
-                PrettyFormatter::with_indent(&indent),
-            ))
-        }
-    };
-    result.map_or_else(
-        |_| "null".into(),
-        |()| String::from_utf8_lossy(&bytes).into_owned(),
-    )
-}
-
-struct SpacedFormatter;
-
-impl serde_json::ser::Formatter for SpacedFormatter {
-    fn begin_array_value<W: io::Write + ?Sized>(
-        &mut self,
-        writer: &mut W,
-        is_first: bool,
-    ) -> io::Result<()> {
-        writer.write_all(if is_first { b"" } else { b", " })
-    }
-
-    fn begin_object_key<W: io::Write + ?Sized>(
-        &mut self,
-        writer: &mut W,
-        is_first: bool,
-    ) -> io::Result<()> {
-        self.begin_array_value(writer, is_first)
-    }
-
-    fn begin_object_value<W: io::Write + ?Sized>(&mut self, writer: &mut W) -> io::Result<()> {
-        writer.write_all(b": ")
     }
 }

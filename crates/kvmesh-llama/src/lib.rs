@@ -12,6 +12,7 @@ mod ffi;
 mod model_files;
 mod plain_text;
 mod probe;
+mod python_json;
 mod sampler;
 mod scorer;
 mod session;

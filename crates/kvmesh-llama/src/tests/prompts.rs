@@ -508,3 +508,41 @@ fn shortened_tools_are_reported() {
         );
     }
 }
+
+/// The expected texts are those of Python's `json.dumps`.
+#[test]
+fn tojson_obeys_its_arguments() {
+    let prompt = Prompt::Chat {
+        messages: vec![
+            Message::new(Role::System, "S"),
+            Message::new(Role::User, "U"),
+        ],
+        tools: vec![
+            json!({"function": {"name": "f", "parameters": {"z": ["ü😀", {}], "<s>": 1, "<t": null}}}),
+        ],
+    };
+    for (arguments, expected_json) in [
+        ("", r#"{"z": ["ü😀", {}], "<s>": 1, "<t": null}"#),
+        (
+            "ensure_ascii=True",
+            r#"{"z": ["\u00fc\ud83d\ude00", {}], "<s>": 1, "<t": null}"#,
+        ),
+        (
+            "sort_keys=true, separators=(',', ':')",
+            r#"{"<s>":1,"<t":null,"z":["ü😀",{}]}"#,
+        ),
+        (
+            "indent=1, ensure_ascii=false",
+            "{\n \"z\": [\n  \"ü😀\",\n  {}\n ],\n \"<s>\": 1,\n \"<t\": null\n}",
+        ),
+    ] {
+        let template = format!(
+            "{{% for message in messages %}}{{{{ message.content }}}}{{% endfor %}}{{% for tool in tools %}}\
+             {{{{ tool.function.name }}}}<tool_call>\"arguments\"{{{{ tool.function.parameters | tojson({arguments}) }}}}{{% endfor %}}"
+        );
+        assert_eq!(
+            render_prompt(Some(template.leak()), &prompt),
+            format!("[1]SUf<tool_call>\"arguments\"{expected_json}")
+        );
+    }
+}
