@@ -20,4 +20,13 @@ done
 [ "$(sort --unique "$root"/card?/etc/hostname | wc --lines)" = 2 ]
 [ "$(cut -d' ' -f2 "$root"/card?/etc/ssh/ssh_host_ed25519_key.pub | sort --unique | wc --lines)" = 2 ]
 
+# An editor may leave the last line of /etc/hosts unterminated.
+touch "$card/etc/kvmesh/unpersonalized"
+printf '127.0.0.1\tlocalhost' >"$card/etc/hosts"
+"$root/usr/libexec/kvmesh/personalize-card" "$card" >/dev/null
+[ "$(cut -f2 "$card/etc/hosts" | xargs)" = "localhost $(cat "$card/etc/hostname")" ]
+
+# The script calls kvmesh without an emulator.
+[ $# != 1 ] || "$repository/packaging/tests/test-prepare-image.sh" "$root"
+
 "$repository/packaging/tests/test-binary.sh" "$("$repository/scripts/get-model.sh")" "${@:2}" "$root/usr/bin/kvmesh"
