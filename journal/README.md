@@ -95,6 +95,8 @@ Each file records one design decision: the problem, every option with its number
 - [The HTTP layer and the building view](http-and-dashboard.md)
 - [Home Assistant and Open WebUI themselves](real-applications.md)
 - [Paths, labels, hosts and addresses as users type them](typed-input.md)
+- [A second test of typed input, TLS and images](second-test-of-inputs.md)
+- [What the pages say when something is wrong](page-faults.md)
 - [Packages, and how they are tested](packaging.md)
 - [Exit status 0 after a signal](signal-exit.md)
 

@@ -69,6 +69,7 @@ REFUSED: list[tuple[list[str], Fields]] = [
     ([CHAT], {"functions": [{"name": "a"}], "function_call": "auto", "verbosity": "low"}),
     ([CHAT], {"add_generation_prompt": False, "continue_final_message": True, "generation_prompt": "a"}),
     ([CHAT], {"chat_template_kwargs": {"date_string": "1 May"}, "parse_tool_calls": False}),
+    ([CHAT], {"chat_template_kwargs": '{"enable_thinking": true}'}),
     ([CHAT, TEXT], {"n": 2, "n_cmpl": 2, "grammar": 'root ::= "a"', "json_schema": {}, "ignore_eos": True}),
     ([CHAT, TEXT], {"dry_multiplier": 1, "dynatemp_range": 1, "xtc_probability": 1, "samplers": ["top_k"]}),
     ([CHAT, TEXT], {"min_keep": 2, "n_indent": 2, "n_probs": 2, "t_max_predict_ms": 1, "lora": [{"id": 0}]}),

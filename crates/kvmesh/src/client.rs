@@ -79,7 +79,16 @@ fn parse_url(text: &str) -> anyhow::Result<String> {
         Some(scheme) => bail!("a box speaks https and http, not {scheme}"),
     };
     let scheme = if is_tls { "https" } else { "http" };
-    let port = url.port_u16().unwrap_or(default_port);
+    // `Uri` treats an invalid port as absent.
+    let port = match url
+        .authority()
+        .and_then(|authority| authority.as_str().strip_prefix(host))
+    {
+        Some("") => default_port,
+        _ => url
+            .port_u16()
+            .context("the port of the URL must be a number up to 65535")?,
+    };
     let path = url.path().trim_end_matches('/');
     Ok(format!("{scheme}://{host}:{port}{path}"))
 }
@@ -236,6 +245,13 @@ mod tests {
             ("localhost", "http://localhost:11435"),
         ] {
             assert_eq!(parse_url(text).unwrap(), expected_url);
+        }
+    }
+
+    #[test]
+    fn invalid_port_is_not_replaced() {
+        for text in ["https://192.0.2.1:114355", "box.local:1143s"] {
+            assert!(parse_url(text).is_err(), "{text}");
         }
     }
 }

@@ -65,6 +65,7 @@ pub struct HttpConfig {
     /// Required unless `listen_address` is a loopback address.
     pub api_key: Option<String>,
     /// Other machines may use plain HTTP only from these networks. TLS is accepted from all.
+    #[serde(deserialize_with = "deserialize_networks")]
     pub plain_networks: Vec<IpNet>,
     /// Web origins, such as `https://chat.example`, whose pages may call the API.
     pub allowed_origins: Vec<String>,
@@ -369,19 +370,20 @@ fn remove_quoted_value(message: &str) -> String {
 
 /// Accepts an IP address, with or without a port.
 fn parse_ip_join_address(text: &str) -> anyhow::Result<SocketAddr> {
-    let with_default_port = |_| {
-        text.parse()
-            .map(|ip: IpAddr| (ip, DEFAULT_MESH_PORT).into())
-    };
-    (text.parse().or_else(with_default_port))
+    let text = text.trim();
+    text.parse()
+        .or_else(|_| format!("{text}:{DEFAULT_MESH_PORT}").parse())
+        .or_else(|_| format!("[{text}]:{DEFAULT_MESH_PORT}").parse())
         .map_err(|_| anyhow!("expected an address such as 192.0.2.1, got {text:?}"))
 }
 
 /// Also resolves a host name, once.
 pub fn parse_join_address(text: &str) -> anyhow::Result<SocketAddr> {
-    // The resolver would complete a mistyped 192.0.2 to 192.0.0.2.
-    if !text.contains(|character: char| character.is_alphabetic()) {
-        return parse_ip_join_address(text);
+    let text = text.trim();
+    let result = parse_ip_join_address(text);
+    // The resolver would complete a mistyped 192.0.2 to 192.0.0.2, and read fd00::1:2 as port 2 of fd00::1.
+    if result.is_ok() || !text.contains(char::is_alphabetic) {
+        return result;
     }
     let addresses = (text.to_socket_addrs())
         .or_else(|_| (text, DEFAULT_MESH_PORT).to_socket_addrs())
@@ -403,6 +405,26 @@ fn deserialize_join_addresses<'de, D: Deserializer<'de>>(
         .map_err(serde::de::Error::custom)
 }
 
+/// An address without a prefix length stands for that machine alone.
+fn deserialize_networks<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Vec<IpNet>, D::Error> {
+    let parse_network = |text: &String| {
+        let text = text.trim();
+        text.parse()
+            .or_else(|_| text.parse::<IpAddr>().map(IpNet::from))
+            .map_err(|_| {
+                serde::de::Error::custom(
+                    "expected a network such as 192.168.1.0/24, or one address",
+                )
+            })
+    };
+    Vec::<String>::deserialize(deserializer)?
+        .iter()
+        .map(parse_network)
+        .collect()
+}
+
 fn get_default_data_directory() -> PathBuf {
     let get_path = |name| {
         std::env::var_os(name)
@@ -410,9 +432,9 @@ fn get_default_data_directory() -> PathBuf {
             .map(PathBuf::from)
     };
     get_path("XDG_DATA_HOME")
-        .or_else(|| get_path("HOME").map(|home| home.join(".local/share")))
-        .unwrap_or_else(|| PathBuf::from("/var/lib"))
-        .join("kvmesh")
+        .and_then(|path| expand_home_directory(path.join("kvmesh")).ok())
+        .or_else(|| get_path("HOME").map(|home| home.join(".local/share/kvmesh")))
+        .unwrap_or_else(|| PathBuf::from("/var/lib/kvmesh"))
 }
 
 #[cfg(test)]
@@ -470,6 +492,28 @@ mod tests {
         let config = Config::parse("model.path = '~/model.gguf'").unwrap();
         let error = config.expand_paths(true).unwrap_err().to_string();
         assert!(error.starts_with("model.path starts with ~"), "{error}");
+    }
+
+    #[test]
+    fn last_group_of_an_ipv6_join_address_is_no_port() {
+        for (text, expected_address) in [
+            ("fd00::1:2", "[fd00::1:2]:11436"),
+            (" [fd00::1:2]\r", "[fd00::1:2]:11436"),
+            ("[fd00::1]:2", "[fd00::1]:2"),
+        ] {
+            assert_eq!(
+                parse_join_address(text).unwrap().to_string(),
+                expected_address
+            );
+        }
+    }
+
+    #[test]
+    fn plain_network_may_be_one_address() {
+        let config = Config::parse("http.plain_networks = ['192.0.2.6', ' fd00::/64']").unwrap();
+        let results = ["192.0.2.6", "192.0.2.7", "fd00::7"]
+            .map(|ip| config.http.is_in_plain_networks(ip.parse().unwrap()));
+        assert_eq!(results, [true, false, true]);
     }
 
     #[test]

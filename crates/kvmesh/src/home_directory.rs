@@ -11,6 +11,10 @@ pub fn is_home_relative(path: &Path) -> bool {
 }
 
 pub fn expand_home_directory(path: PathBuf) -> anyhow::Result<PathBuf> {
+    ensure!(
+        !path.as_os_str().as_encoded_bytes().starts_with(b"$") || path.exists(),
+        "variables are not expanded; write the full path, or start it with ~/ or ./"
+    );
     if !is_home_relative(&path) {
         return Ok(path);
     }

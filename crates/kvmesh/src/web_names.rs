@@ -14,7 +14,8 @@ pub fn parse_host(text: &str) -> anyhow::Result<String> {
         return Ok(format!("[{text}]"));
     }
     let address = text.split_once("://").map_or(text, |(_, address)| address);
-    Ok(split_address(address)?.0)
+    // A name with a final dot is the same name.
+    Ok(split_address(address)?.0.trim_end_matches('.').to_owned())
 }
 
 /// Returns the `Origin` header that a page at the URL `text` sends.

@@ -109,7 +109,7 @@ impl AccessPolicy {
             return Ok(());
         };
         let is_allowed = Authority::try_from(value.as_bytes()).is_ok_and(|authority| {
-            let host = authority.host();
+            let host = authority.host().trim_end_matches('.');
             host.eq_ignore_ascii_case("localhost")
                 || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
                 || self

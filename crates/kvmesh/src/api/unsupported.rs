@@ -163,6 +163,9 @@ pub fn reject_generation_fields(
     {
         reject_fields(body, CONTINUATION_FIELDS)?;
     }
+    if !body["chat_template_kwargs"].is_object() {
+        reject_fields(body, &[("chat_template_kwargs", "null")])?;
+    }
     let mut variables = body["chat_template_kwargs"]
         .as_object()
         .into_iter()

@@ -112,11 +112,18 @@ pub fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<S
             .split(',')
             .map(str::trim)
             .filter(|item| !item.is_empty());
-        let candidates = [value.parse().ok(), Some(Value::from_iter(items))];
+        let list = Value::from_iter(items);
+        let candidates = [value.parse().ok(), Some(list.clone())];
         let typed_value = (candidates.into_iter().flatten()).find(|typed_value: &Value| {
             toml::from_str::<Config>(&format!("{key} = {typed_value}")).is_ok()
         });
-        let mut value = typed_value.unwrap_or_else(|| value.into());
+        // The error for a list must be about its items.
+        let mut value = typed_value.unwrap_or_else(|| {
+            match defaults.pointer(&format!("/{}", key.replace('.', "/"))) {
+                Some(serde_json::Value::Array(_)) => list,
+                _ => value.into(),
+            }
+        });
         // The service has another working directory.
         if let ("model.path" | "data_directory", Some(path)) = (key, value.as_str()) {
             let path = expand_home_directory(path.into()).with_context(|| key.to_owned())?;
@@ -175,6 +182,12 @@ mod tests {
     fn apply_to_text(assignments: &[&str]) -> anyhow::Result<String> {
         let assignments: Vec<_> = assignments.iter().map(|text| text.to_string()).collect();
         apply_assignments(TEXT, &assignments)
+    }
+
+    #[test]
+    fn error_for_a_list_is_about_its_item() {
+        let error = apply_to_text(&["http.plain_networks=192.168.1.*"]).unwrap_err();
+        assert!(error.to_string().contains("expected a network"), "{error}");
     }
 
     #[test]

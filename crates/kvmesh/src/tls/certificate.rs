@@ -15,6 +15,7 @@ use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::pki_types::PrivatePkcs8KeyDer;
 
 use crate::config::HttpConfig;
+use crate::web_names::parse_host;
 
 /// Serves a [`CertificateInfo`].
 pub const CERTIFICATE_PATH: &str = "/tls/certificate";
@@ -100,14 +101,42 @@ impl ServerCertificate {
 
 fn list_names(config: &HttpConfig) -> Vec<String> {
     let mut names = Vec::from(["localhost", "127.0.0.1", "::1"].map(String::from));
-    names.extend(config.allowed_hosts.iter().cloned());
+    // `Config::validate` refuses the entries that do not parse.
+    let hosts = config
+        .allowed_hosts
+        .iter()
+        .flat_map(|entry| parse_host(entry));
+    names.extend(hosts.map(|host| host.trim_matches(['[', ']']).to_owned()));
     let listen_ip = config.listen_address.ip();
     if !listen_ip.is_unspecified() {
         names.push(listen_ip.to_string());
     }
-    // A certificate's names are ASCII.
-    names.retain(|name| name.is_ascii());
     names.sort();
     names.dedup();
     names
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_are_those_that_clients_verify() {
+        let entries = ["http://Box.local:11435/v1", "[fd00::1:2]", "flat.example."];
+        let config = HttpConfig {
+            allowed_hosts: entries.map(String::from).into(),
+            ..HttpConfig::default()
+        };
+        assert_eq!(
+            list_names(&config),
+            [
+                "127.0.0.1",
+                "::1",
+                "box.local",
+                "fd00::1:2",
+                "flat.example",
+                "localhost"
+            ]
+        );
+    }
 }

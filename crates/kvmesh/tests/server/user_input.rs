@@ -31,6 +31,22 @@ fn tilde_is_the_home_directory_unless_the_literal_path_exists() {
 }
 
 #[test]
+fn no_directory_is_named_after_a_variable_or_a_tilde() {
+    let mut test_box = TestBox::new();
+    test_box.config.data_directory = "$HOME/kvmesh".into();
+    test_box.assert_failure(&["config", "show"], "variables are not expanded");
+
+    let output = std::process::Command::new(env!("CARGO_BIN_EXE_kvmesh"))
+        .args(["config", "show", "--json", "--config", "/dev/null"])
+        .env_clear()
+        .envs([("HOME", "/home/resident"), ("XDG_DATA_HOME", "~/data")])
+        .output()
+        .unwrap();
+    let config: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(config["data_directory"], "/home/resident/data/kvmesh");
+}
+
+#[test]
 fn hosts_and_origins_match_in_any_spelling_or_are_refused() {
     let mut test_box = TestBox::start_with(|test_box| {
         test_box.config.http.allowed_hosts = vec!["Box.local:11435".into()];
