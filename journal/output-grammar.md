@@ -49,6 +49,11 @@ One run of each version. The prompts are model-written, and many ask for an inva
 | All | 137 / 222 / 1 | 201 / 30 / 129 |
 
 Of the 129 failures, 125 were wrong before, and 4 were right. Of the 30 wrong results, 19 are the model's own, and 11 follow a choice.
+That run preceded the last two changes, of whitespace and of a digit after a comma. With them, 120 new seeds (`--first-seed 1000`) had no violation either: 69 equal, 7 choices and 44 refused.
+
+With a captured request of Home Assistant and 20 model-written commands, 15 calls were as in 0.7.0, including the model's own mistakes. The other 5 now fail, and all had been wrong: "Open the blinds" started a timer.
+
+`python3 -m bench audit schemas --count 160` peaked at 330 MB and 25 MB in the child process. 8 of its 40 ordinary schemas now fail validation, at temperature 1 with SmolLM2-135M. 0.7.0 answered all 1,500 of an earlier run.
 
 ## Wrong guesses
 
