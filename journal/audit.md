@@ -721,3 +721,10 @@ The audit now starts each node in a session of its own. The product needed no ch
 
 The stale answer was fixed after the audit: a box that has a witness now waits up to 60 s for its first sync. Why 10 of 64 old disks
 (13 of 86 with 0.3.0) took 10 to 33 s after a kill of the whole mesh is still unknown.
+
+## Reproductions that the register makes impossible
+
+| Case | Why | Replacement |
+| --- | --- | --- |
+| `records/rollback_not_repeatable` | Its proxy waits for the field `records_hex` of a route that is gone, so the run is invalid | `interrupted_rollback_to_the_oldest_text_can_be_repeated` and `rollback_that_is_interrupted_after_its_confirmation_can_be_repeated` |
+| `operator/unequal_concurrent_edits` | It passes only because half of six boxes refuses the edit, and nothing is changed | `edits_of_two_computers_are_both_shown_and_either_can_be_restored`, and for unequal histories `losing_edit_stays_stored_and_flagged_until_an_edit_has_seen_it` |
