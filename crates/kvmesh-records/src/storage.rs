@@ -63,7 +63,7 @@ impl Storage {
             let Ok(index) = file.name.parse::<u64>() else {
                 continue;
             };
-            storage.next_segment_index = storage.next_segment_index.max(index.saturating_add(1));
+            storage.next_segment_index = storage.next_segment_index.max(index.wrapping_add(1));
             match disk.read(&path).await {
                 Ok(content) => records.extend(storage.add_segment(index, &content, operator)),
                 Err(error) => {
@@ -155,11 +155,15 @@ impl Storage {
     ) -> io::Result<()> {
         let mut ids = BTreeSet::new();
         records.retain(|record| ids.insert(record.id));
-        let index = self.next_segment_index;
+        let mut index = self.next_segment_index;
+        // A stray file with a huge index can make the counter wrap.
+        while self.segments.contains_key(&index) || self.undeleted_indexes.contains(&index) {
+            index = index.wrapping_add(1);
+        }
         commit_record_file(disk, &format_segment_path(index), &records).await?;
         // A retry reuses the index. Otherwise each failed save could leave another temporary file,
         // and removing them all would delay the next start.
-        self.next_segment_index = index.saturating_add(1);
+        self.next_segment_index = index.wrapping_add(1);
         let size_bytes = records.iter().map(|record| record.encoded.len()).sum();
         self.segments.insert(
             index,

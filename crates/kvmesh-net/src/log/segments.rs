@@ -49,7 +49,8 @@ pub(super) fn format_segment_path(index: u64) -> String {
 }
 
 pub(super) fn parse_segment_name(name: &str) -> Option<u64> {
-    name.strip_prefix(NAME_PREFIX)?.parse().ok()
+    let index = name.strip_prefix(NAME_PREFIX)?.parse().ok()?;
+    format_segment_path(index).ends_with(name).then_some(index)
 }
 
 /// An imported entry has no signature, so only this key keeps it out of another operator's mesh.
@@ -87,7 +88,7 @@ impl Segments {
         content: io::Result<Bytes>,
         operator: &PublicKey,
     ) -> Vec<Arc<Entry>> {
-        self.next_index = self.next_index.max(index.saturating_add(1));
+        self.next_index = self.next_index.max(index.wrapping_add(1));
         let path = format_segment_path(index);
         let content = match content {
             Ok(content) => content,
@@ -179,10 +180,17 @@ impl Segments {
             FORMAT_HEADER.into(),
             encode_frame(operator, &encode(&manifest)),
         ];
-        let index = self.next_index;
+        let mut index = self.next_index;
+        // A stray file with a huge index can make the counter wrap.
+        while self.ids_by_index.contains_key(&index)
+            || self.unread_indices.contains(&index)
+            || self.undeleted_indices.contains(&index)
+        {
+            index = index.wrapping_add(1);
+        }
         let parts = parts.into_iter().chain(frames).collect();
         commit_file_via(disk, TEMPORARY_PATH, &format_segment_path(index), parts).await?;
-        self.next_index = index.saturating_add(1);
+        self.next_index = index.wrapping_add(1);
         self.ids_by_index
             .retain(|index, _| !replaced_indices.contains(index));
         self.ids_by_index

@@ -137,3 +137,20 @@ fn box_whose_writes_fail_serves_a_text_but_confirms_it_only_once_it_is_durable()
         }
     });
 }
+
+#[test]
+fn stray_file_with_the_name_of_a_segment_loses_no_entry() {
+    for index in [u64::MAX, u64::MAX - 1, 7] {
+        run_simulation(async {
+            let (mut cluster, mut entries) = start_cluster_with_texts().await;
+            let disk = cluster.network.get_disk(3);
+            disk.set_file(&format!("{SEGMENT_PREFIX}{index}"), "stray".into());
+            restart_alone(&mut cluster, 3).await;
+            for name in ["a", "b", "c", "d"] {
+                entries.push(append_text(&cluster, 3, name, "text").await);
+            }
+            restart_alone(&mut cluster, 3).await;
+            assert!(has_all_texts(&cluster.meshes[3], &entries));
+        });
+    }
+}
