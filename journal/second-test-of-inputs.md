@@ -17,8 +17,10 @@ A model that had not written these parts ran them on real processes, in network 
 | `/etc/hosts` without a final newline, or missing | `localhost` was lost; no SSH host key was created | Both work |
 
 **What held.** About 90 requests with misplaced, mistyped and foreign fields; a label file in 11 encodings and line endings, and a configuration in 23; `http.plain_networks`
-on a dual-stack listener, and the warning of `doctor`; a wrong or missing API key; and Python's strict verification of the certificate.
+on a dual-stack listener, and the warning of `doctor`; a wrong or missing API key; Python's strict verification of the certificate;
+and a model in three files, of which a later one was damaged, edited or missing.
 
-**Not tried.** Split models and dated templates beyond their own tests, real swap areas, and a boot of a copied card.
+**Not tried.** Shortened tools beyond their own tests, real swap areas, and a boot of a copied card.
 
-**Limit.** A card that restarts between `kvmesh-prepare-image` and its copying gets new keys, which all copies then share.
+**Limits.** A card that restarts between `kvmesh-prepare-image` and its copying gets new keys, which all copies then share.
+If a later file of a running box's model disappears, `doctor` reports that under the first file's name.

@@ -17,4 +17,7 @@ With a short prompt between them, the simulated second request computed 187 toke
 
 The rule for the engine's sequence decides what may be reused, so a salt and the shared boundary still separate prompts. Fewer than 16 tokens are not worth the read.
 
+**Real processes.** With SmolLM2-135M, a short prompt between the two, and four lengths of text, the second request computed 113 to 233 tokens, and now computes 17.
+With granite-4.0-350m it computes 16. Each sampled answer equals that of a request without the cache.
+
 **Test.** `changed_end_of_the_system_text_costs_no_block_after_other_work`.

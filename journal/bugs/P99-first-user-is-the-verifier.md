@@ -9,6 +9,7 @@ two of four with 1,320 on the interfaces, and one of four with 1,320 on the brid
 began only after the answer, and its 14 s had not passed. That affects one text in n, in a mesh of n boxes.
 
 **Fix.** Such a box also asks the second verifier, if it knows no holder. That box would have computed the text anyway. The slowest of the 12 texts now takes 2.9 s instead of 7.9 s.
+In the three setups with real processes, no later user of 12 texts waited more than 2.8 s. Those texts were random, so the simulator is the evidence that the case occurred.
 
 **What failed.** Both boxes then finished together, and each advertised the text. The second now waits 15 s for the first one's advertisement.
 
