@@ -8,7 +8,7 @@ use kvmesh_log::quorum::compute_write_size;
 use kvmesh_log::templates::TemplateEdit;
 use kvmesh_log::{Change, SetPhase};
 use kvmesh_net::mesh::{ChangeError, Mesh, Operator};
-use kvmesh_net::operator::{ChangeTarget, Request, fetch_snapshot};
+use kvmesh_net::operator::{self, ChangeTarget, Request, fetch_snapshot};
 use kvmesh_sim::{DiskFaults, LinkConfig, LinkFault, run_simulation};
 
 use crate::cluster::{Cluster, has_template_text, sleep_seconds};
@@ -38,6 +38,18 @@ async fn force_publication(cluster: &Cluster, index: usize, text: &str) -> Resul
     let snapshot = fetch_snapshot(mesh).await?;
     let change = operator.sign_edit(&snapshot, "house", TemplateEdit::Publish(text.into()))?;
     operator.submit_change(mesh, &change, None).await.map(drop)
+}
+
+/// Reports that every probed box responds, as if their failures began just after the probes.
+struct UnprobedTarget<'a>(&'a Mesh);
+
+impl ChangeTarget for UnprobedTarget<'_> {
+    async fn send_request(&self, request: Request) -> Result<operator::Response, ChangeError> {
+        match request {
+            Request::Probe(ids) => Ok(operator::Response::Boxes(ids)),
+            request => self.0.send_request(request).await,
+        }
+    }
 }
 
 #[track_caller]
@@ -102,7 +114,7 @@ fn new_set_needs_a_write_quorum_of_the_new_and_of_the_old_set() {
         add_boxes(&mut cluster, 9).await;
         cluster
             .operator
-            .update_quorum(&cluster.meshes[0])
+            .update_quorum(&UnprobedTarget(&cluster.meshes[0]))
             .await
             .unwrap_err();
         assert_eq!(cluster.list_quorum_members(), [0, 1, 2]);
@@ -111,7 +123,7 @@ fn new_set_needs_a_write_quorum_of_the_new_and_of_the_old_set() {
         set_error_share(&cluster, 1..3, 1.0);
         cluster
             .operator
-            .update_quorum(&cluster.meshes[0])
+            .update_quorum(&UnprobedTarget(&cluster.meshes[0]))
             .await
             .unwrap_err();
         assert_eq!(cluster.meshes[0].log().get_active_sets().sets.len(), 2);
