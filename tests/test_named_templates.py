@@ -1,5 +1,6 @@
 """A resident names a text in the browser, and others use it through their pages and the official clients."""
 
+import json
 import re
 import time
 from collections.abc import Iterator
@@ -76,6 +77,20 @@ def test_refused_text_stays_in_the_form(nodes: list[Node], page: Page) -> None:
     submit_text(page, "<img src=x>", "My text")
     expect(page.locator("#naming-result")).to_contain_text('"<img src=x>" must have 1 to 31')
     expect(page.get_by_label("Template text")).to_have_value("My text")
+
+
+def test_page_sends_the_browsers_time_with_each_command(nodes: list[Node], page: Page) -> None:
+    start_time_ms = time.time() * 1000 - 1
+    with page.expect_request(lambda request: request.method == "POST" and "named" in request.url) as naming:
+        name = name_text(page, nodes[2], "dated", "Name the date.")
+    page.once("dialog", lambda dialog: dialog.accept())
+    with page.expect_request("**/withdrawal") as withdrawal:
+        page.locator(".named-template", has_text=name).get_by_role("button", name="Withdraw").click()
+    expect(page.locator("#naming-result")).to_contain_text("Withdrew")
+    naming_time_ms, withdrawal_time_ms = (
+        json.loads(request.value.post_data or "")["issued_unix_ms"] for request in (naming, withdrawal)
+    )
+    assert start_time_ms <= naming_time_ms <= withdrawal_time_ms
 
 
 def check_clients(node: Node, name: str, expected_answer: str | None) -> int:
