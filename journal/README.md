@@ -37,6 +37,7 @@ Each file records one design decision: the problem, every option with its number
 - [Replicating members and records](record-replication.md)
 - [Broadcasting records within a packet budget](record-broadcast.md)
 - [Templates as entries of a multi-value register](register.md)
+- [One sync protocol for the log](sync.md)
 - [A fixed quorum confirms changes](quorum.md)
 - [Editing a template from two computers](template-history.md)
 - [A quorum read after a start, a pause or an outage](quorum-reads.md), which replaced [the template check](template-freshness.md)
@@ -94,6 +95,8 @@ Each file records one design decision: the problem, every option with its number
 - [The HTTP layer and the building view](http-and-dashboard.md)
 - [Home Assistant and Open WebUI themselves](real-applications.md)
 - [Paths, labels, hosts and addresses as users type them](typed-input.md)
+- [A second test of typed input, TLS and images](second-test-of-inputs.md)
+- [What the pages say when something is wrong](page-faults.md)
 - [Packages, and how they are tested](packaging.md)
 - [Exit status 0 after a signal](signal-exit.md)
 
