@@ -4,7 +4,7 @@
 
 **Cause.** A revocation deleted every record of its box.
 
-**Fix.** `revoke` and `invite --close --keep` list the names of each box that leaves, and sign the IDs of those that stay. `--remove-names` signs an empty list, then or later.
+**Fix.** `revoke` and `invite --close --keep` list the names of each box that leaves, and sign the IDs of those that stay once the revocation is confirmed. `--remove-names` signs an empty list, then or later.
 
 | Option | Outcome |
 | --- | --- |
@@ -19,4 +19,8 @@ A withdrawal of a listed name still counts, because the operator may not have se
 **Tests.** `revocation_lists_the_names_of_its_box_and_keeps_them_until_the_operator_removes_them`, `closure_keeps_the_names_of_the_boxes_that_it_expels_unless_it_removes_them`,
 `removal_is_permanent_and_a_revocation_keeps_only_the_names_that_it_lists` and `kvmesh-log/src/names/tests/revocations.rs`.
 
-**Limit.** A revocation by ID needs no read quorum. Without one, it warns, and keeps only the names that the operator's box has.
+**First attempt.** The list went out with the revocation. An independent model lost a confirmed name with it: the operator's box was cut off for 7 s, and a revocation by ID needs no read quorum.
+A name that is confirmed during the question was lost too. Now the revocation carries an open list, which keeps everything. Once the quorum has it, the box can confirm no further name, so a read finds them all, and the command signs the final list.
+
+**Cost.** A second confirmation, and two permanent entries for each box. If the second step fails, the command exits with 3, and the next `revoke` or `invite --close` closes the list.
+Until then, a box that has missed the revocation can pass on further names.

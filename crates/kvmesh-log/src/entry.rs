@@ -151,6 +151,8 @@ pub enum Value {
     Entries(Vec<EntryId>),
     Note(Note),
     NameCheckpoint(Box<NameCheckpoint>),
+    /// An open list of kept names. It accompanies a revocation, until [`Self::Entries`] replaces it.
+    AllEntries,
 }
 
 /// A quorum set is replaced in two steps.
@@ -199,6 +201,7 @@ impl EntryBody {
                 members.len()
             }
             (Key::KeptNames(_), Value::Entries(ids)) => ids.len(),
+            (Key::KeptNames(_), Value::AllEntries) => 0,
             (key, Value::Text { trusted_boxes, .. }) if key.get_name_hash().is_some() => {
                 trusted_boxes.len()
             }

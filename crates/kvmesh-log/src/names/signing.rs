@@ -269,18 +269,19 @@ fn create_text_value(template: &NamedTemplate) -> Value {
 }
 
 /// Signs the list of the namings of `author` that stay in effect once it is no longer a member.
+/// `value` is [`Value::Entries`] or [`Value::AllEntries`].
 pub fn sign_kept_names(
     operator_key_pair: &KeyPair,
     register: &Register,
     author: NodeId,
-    kept_ids: Vec<EntryId>,
+    value: Value,
     issued_unix_ms: u64,
     nonce: [u8; 16],
 ) -> Result<Arc<Entry>, EntryError> {
     let key = Key::KeptNames(author);
     let body = EntryBody {
         key,
-        value: Value::Entries(kept_ids),
+        value,
         version: register.list_entries(&key).len() as u64 + 1,
         supersedes: register.list_seen_ids(&key),
         issued_unix_ms,

@@ -77,6 +77,17 @@ impl Register {
         authors
     }
 
+    /// Returns the boxes whose list of kept names is [`Value::AllEntries`].
+    pub fn list_authors_with_open_lists(&self) -> Vec<NodeId> {
+        let keys = self.iter_keys(Key::KeptNames(NodeId::default())..);
+        keys.map_while(|key| match key {
+            Key::KeptNames(author) => Some(*author),
+            _ => None,
+        })
+        .filter(|author| self.has_open_list(*author))
+        .collect()
+    }
+
     /// Returns the entries that `author` has signed, in an unspecified order.
     pub fn list_author_entries(&self, author: NodeId) -> Vec<&Arc<Entry>> {
         let checkpoints = self.list_entries(&Key::NameCheckpoint(author));
@@ -124,7 +135,7 @@ impl Register {
         new_entry: Option<&Arc<Entry>>,
     ) -> Option<Vec<Arc<Entry>>> {
         let mut entries = self.collect_candidates(author, new_entry);
-        if !self.is_member(&author) {
+        if !self.is_member(&author) && !self.has_open_list(author) {
             let kept_ids = self.list_kept_ids(author)?;
             // The operator may have listed a name without having seen its withdrawal.
             entries.retain(|entry| {
@@ -182,6 +193,11 @@ impl Register {
             _ => &[],
         });
         (!heads.is_empty()).then(|| ids.copied().collect())
+    }
+
+    fn has_open_list(&self, author: NodeId) -> bool {
+        let mut heads = self.list_heads(&Key::KeptNames(author)).iter();
+        heads.any(|head| head.body().value == Value::AllEntries)
     }
 
     fn is_member(&self, id: &NodeId) -> bool {

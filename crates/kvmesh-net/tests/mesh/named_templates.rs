@@ -67,7 +67,7 @@ async fn revoke_keeping_names(cluster: &Cluster, index: usize, revoked_index: us
     let author = cluster.get_id(revoked_index);
     let register = operator.read_snapshot(mesh).await.unwrap().register;
     let namings = list_author_namings(&register, author).into_iter();
-    let ids = namings.map(|naming| naming.id()).collect();
+    let ids = kvmesh_log::Value::Entries(namings.map(|naming| naming.id()).collect());
     let list = sign_kept_names(operator.key_pair(), &register, author, ids, 0, [0; 16]);
     let mut change = Change::from(operator.sign_revocation(author).unwrap());
     change.entries.push(list.unwrap());

@@ -279,7 +279,7 @@ fn close_invitation(
     );
     let expelled_members = members.iter().filter(|member| !is_kept(member));
     let expelled_ids = expelled_members.map(|member| member.id);
-    let names = LeavingNames::list(&session, expelled_ids, options.remove_names)?;
+    let mut names = LeavingNames::list(&session, expelled_ids, options.remove_names);
     confirmation.require_answer(&format!(
         "Admit these boxes ({box_count}) and no others, permanently?"
     ))?;
@@ -293,9 +293,7 @@ fn close_invitation(
         "nothing was changed: another command has closed the invitation {id:?}; check `kvmesh members`"
     );
     let closure = session.operator.sign_selective_closure(view, id, is_kept)?;
-    let mut change = closure.into();
-    names.sign_lists(&session, &mut change)?;
-    session.submit_change(change, None)?;
+    names.submit_change(&session, closure.into())?;
     let mut result = json!({"invitation": id, "admitted_box_count": box_count});
     names.extend_result(&mut result);
     output.print_result(

@@ -154,17 +154,16 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
     let description = label.map_or(format!("the box {id:?}"), |label| {
         format!("the box {id:?} of {label:?}")
     });
-    let names = LeavingNames::list(&session, [id], options.remove_names)?;
-    let mut change = session.operator.sign_revocation(id)?.into();
-    names.sign_lists(&session, &mut change)?;
+    let mut names = LeavingNames::list(&session, [id], options.remove_names);
+    let change = session.operator.sign_revocation(id)?.into();
     let question = format!("Revoke {description} permanently?");
     options
         .change_options
         .confirmation
         .require_answer(&question)?;
     record_invitations(&session.journal, view);
-    session
-        .submit_change(change, None)
+    names
+        .submit_change(&session, change)
         .with_context(|| format!("repeat `kvmesh revoke {id}`"))?;
     if let Some(member) = member
         .as_ref()

@@ -1,12 +1,14 @@
 //! The commands and routes of residents' named templates.
 
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 use std::time::UNIX_EPOCH;
 
 use futures::executor::block_on;
 use kvmesh_core::key::Scope;
 use kvmesh_net::operator::fetch_snapshot;
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::harness::{CHAT_PATH, TestBox, create_chat_request, create_text, wait_until};
 
@@ -273,4 +275,47 @@ fn commands_carry_their_clients_time_or_zero() {
         matches!(times[..], [0, 7, naming_ms, _] if naming_ms >= start_time_ms),
         "{times:?}"
     );
+}
+
+#[test]
+fn revocation_without_a_read_keeps_a_name_that_its_box_had_missed() {
+    let (mut office, residents) = start_building(3);
+    let members = office.run_json_command(&["members"]);
+    let author_id = members[0]["id"].as_str().unwrap();
+    assert_eq!(members[0]["label"], "1A");
+    office.stop_process(Signal::TERM);
+    let name = name_text(&residents[0], "Cook.");
+    residents
+        .iter()
+        .for_each(|resident| resident.send_signal(Signal::STOP));
+    office.start_process();
+    let arguments = [
+        "revoke",
+        author_id,
+        "--yes",
+        "--json",
+        &office.write_operator_key(),
+    ];
+    let mut command = office.create_command(&arguments);
+    let mut process = command
+        .stdout(Stdio::piped())
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
+    let has_warning = lines.any(|line| line.unwrap().contains("may lack confirmed changes"));
+    residents
+        .iter()
+        .for_each(|resident| resident.send_signal(Signal::CONT));
+    let messages: Vec<_> = lines.collect();
+    let output = process.wait_with_output().unwrap();
+    assert!(has_warning && output.status.success(), "{messages:?}");
+    let result: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(
+        result["kept_names"].as_array().map(Vec::len),
+        Some(1),
+        "{messages:?}"
+    );
+    wait_for_entries(&office, 1);
+    assert_eq!(office.get_json(NAMING_PATH)[0]["name"], name);
 }

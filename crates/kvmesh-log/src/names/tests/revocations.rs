@@ -4,7 +4,7 @@ use kvmesh_records::Member;
 
 use super::*;
 use crate::templates::sign_name_removal;
-use crate::{InsertError, Insertion};
+use crate::{InsertError, Insertion, Value};
 
 fn set_membership(register: &mut Register, is_member: bool) {
     let member = Member {
@@ -21,7 +21,15 @@ fn set_membership(register: &mut Register, is_member: bool) {
 fn sign_list(register: &Register, namings: &[&Arc<Entry>]) -> Arc<Entry> {
     let author = create_key_pair(1).public_key();
     let ids = namings.iter().map(|naming| naming.id()).collect();
-    sign_kept_names(&create_key_pair(0), register, author, ids, 0, [0; 16]).unwrap()
+    sign_kept_names(
+        &create_key_pair(0),
+        register,
+        author,
+        Value::Entries(ids),
+        0,
+        [0; 16],
+    )
+    .unwrap()
 }
 
 #[test]
@@ -87,4 +95,31 @@ fn stored_name_waits_for_its_authors_membership() {
     assert_eq!(register.list_stored_blobs().len(), 1);
     set_membership(&mut register, true);
     assert!(is_named(&register, "soup"));
+}
+
+#[test]
+fn open_list_admits_the_names_that_the_operator_had_missed_until_it_is_closed() {
+    let mut card = Card::new(1);
+    let naming = card.name_text("soup").unwrap();
+    let (mut holder, mut office) = (card.register.clone(), Register::default());
+    set_membership(&mut holder, false);
+    set_membership(&mut office, false);
+    let author = card.key_pair.public_key();
+    let list = sign_kept_names(
+        &create_key_pair(0),
+        &office,
+        author,
+        Value::AllEntries,
+        0,
+        [0; 16],
+    );
+    office.extend(list);
+    exchange_entries(&mut office, &mut holder);
+    assert_eq!(office.list_authors_with_open_lists(), [author]);
+    office.extend([
+        sign_list(&office, &[&naming]),
+        card.name_text("cake").unwrap(),
+    ]);
+    assert!(is_named(&office, "soup") && !is_named(&office, "cake"));
+    assert_eq!(office.list_authors_with_open_lists(), []);
 }
