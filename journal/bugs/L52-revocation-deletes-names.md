@@ -22,5 +22,7 @@ A withdrawal of a listed name still counts, because the operator may not have se
 **First attempt.** The list went out with the revocation. An independent model lost a confirmed name with it: the operator's box was cut off for 7 s, and a revocation by ID needs no read quorum.
 A name that is confirmed during the question was lost too. Now the revocation carries an open list, which keeps everything. Once the quorum has it, the box can confirm no further name, so a read finds them all, and the command signs the final list.
 
+The same model found a removed name in use on a resumed box, whose read had brought the list without the revocation. So a final list applies whether or not its box is still listed.
+
 **Cost.** A second confirmation, and two permanent entries for each box. If the second step fails, the command exits with 3, and the next `revoke` or `invite --close` closes the list.
 Until then, a box that has missed the revocation can pass on further names.

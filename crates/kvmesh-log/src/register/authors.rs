@@ -135,8 +135,12 @@ impl Register {
         new_entry: Option<&Arc<Entry>>,
     ) -> Option<Vec<Arc<Entry>>> {
         let mut entries = self.collect_candidates(author, new_entry);
-        if !self.is_member(&author) && !self.has_open_list(author) {
-            let kept_ids = self.list_kept_ids(author)?;
+        let kept_ids = self.list_kept_ids(author);
+        if kept_ids.is_none() && !self.is_member(&author) {
+            return None;
+        }
+        // A read of the quorum brings the list without the revocation, so it applies to a member too.
+        if let Some(kept_ids) = kept_ids.filter(|_| !self.has_open_list(author)) {
             // The operator may have listed a name without having seen its withdrawal.
             entries.retain(|entry| {
                 let body = entry.body();
