@@ -39,7 +39,7 @@ fn only_listed_names_outlive_a_revocation_in_either_order_of_arrival() {
     let list = sign_list(&card.register, &[&soup]);
     let (mut early, mut late) = (card.register.clone(), card.register.clone());
     early.extend([list.clone()]);
-    assert!(is_named(&early, "cake"));
+    assert!(is_named(&early, "soup") && !is_named(&early, "cake"));
     set_membership(&mut early, false);
     set_membership(&mut late, false);
     assert!(late.is_empty());
