@@ -27,6 +27,7 @@ RUST_TESTS = {
 }
 CASES = {
     "H21": "engine/memory_of_a_small_machine.py",
+    "H44": "simulator/staggered_power_cut.workload.jsonl",
     "S28": "simulator/slow_lossy_join.case.jsonl",
     "P82": "simulator/second_unsigned_text.case.jsonl",
     "P54": "../../crates/kvmesh-lab/tests/large_regressions/joining-boxes-resume-behind-slow-relays.case.jsonl",
