@@ -52,7 +52,8 @@ pub struct Read {
 /// What one request waits for. A later event hides only changes that are concurrent with it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Wait {
-    min_read_number: u64,
+    /// `None` if only the deadline ends the wait.
+    min_read_number: Option<u64>,
     pub deadline: Instant,
 }
 
@@ -246,7 +247,7 @@ impl CurrencyTracker {
             _ => self.start_read(true, read_deadline, now),
         }
         Some(Wait {
-            min_read_number: self.required_read_number,
+            min_read_number: Some(self.required_read_number),
             deadline,
         })
     }
@@ -258,13 +259,13 @@ impl CurrencyTracker {
         if self.is_eager || !has_quorum_set {
             let spread_time = SPREAD_TIME_PER_MEMBER * self.member_count as u32;
             return Wait {
-                min_read_number: u64::MAX,
+                min_read_number: None,
                 deadline: now + spread_time.clamp(MIN_SPREAD_TIME, MAX_SPREAD_TIME),
             };
         }
         self.has_pending_lookup = true;
         Wait {
-            min_read_number: self.next_read_number,
+            min_read_number: Some(self.next_read_number),
             deadline: now + LOOKUP_TIMEOUT,
         }
     }
@@ -284,13 +285,19 @@ impl CurrencyTracker {
             self.start_read(true, deadline, now);
         }
         Some(Wait {
-            min_read_number: self.required_read_number.max(self.released_read_number + 1),
+            min_read_number: Some(self.required_read_number.max(self.released_read_number + 1)),
             deadline: now + READ_WAIT_TIMEOUT,
         })
     }
 
+    /// Whether `wait` needs a read, and none has ended it.
+    pub fn lacks_read(&self, wait: Wait) -> bool {
+        wait.min_read_number
+            .is_some_and(|number| self.released_read_number < number)
+    }
+
     pub fn has_wait_ended(&self, wait: Wait, now: Instant) -> bool {
-        self.released_read_number >= wait.min_read_number || now >= wait.deadline
+        (wait.min_read_number.is_some() && !self.lacks_read(wait)) || now >= wait.deadline
     }
 
     /// Returns the read that must be running now. The caller cancels any other.

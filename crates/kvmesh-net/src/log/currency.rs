@@ -101,9 +101,11 @@ impl CurrencyMonitor {
     }
 
     /// Waits for the changes that were confirmed before this call, but have yet to reach this box.
-    pub async fn wait_for_recent_changes(&self, has_quorum_set: bool) {
+    /// Returns false if the read for that has failed.
+    pub async fn wait_for_recent_changes(&self, has_quorum_set: bool) -> bool {
         let wait = self.update_tracker(|tracker, now| tracker.begin_lookup(has_quorum_set, now));
         self.finish_wait(wait).await;
+        !self.0.tracker.lock().lacks_read(wait)
     }
 
     async fn finish_wait(&self, wait: Wait) {

@@ -31,14 +31,14 @@ impl Mesh {
         let was_current = currency.is_current();
         currency.wait_until_current().await;
         let is_known = || is_base || has_template(self, name);
+        let mut is_checked = true;
         if !is_known() && currency.is_current() {
             let wait_for_changes = async {
                 self.wait_for_first_merge().await;
                 let has_quorum_set = !log.get_active_sets().sets.is_empty();
-                // Otherwise a quorum read has just ended.
-                if was_current || !has_quorum_set {
-                    currency.wait_for_recent_changes(has_quorum_set).await;
-                }
+                // If the box was not current, a quorum read has just ended.
+                (!was_current && has_quorum_set)
+                    || currency.wait_for_recent_changes(has_quorum_set).await
             };
             let mut changes = log.subscribe();
             let wait_until_known = async {
@@ -49,13 +49,13 @@ impl Mesh {
             tokio::select! {
                 biased;
                 () = wait_until_known => {}
-                _ = timeout_at(deadline, wait_for_changes) => {}
+                result = timeout_at(deadline, wait_for_changes) => is_checked = result != Ok(false),
             }
         }
         let text_wait = wait_for_text(self, name, !currency.is_eager());
         // A text that is on flash must not time out after a wait that has lasted until `deadline`.
         let has_text = timeout_at(deadline.max(Instant::now() + POLL_INTERVAL), text_wait).await;
-        Ok(has_text.map_err(|_| TextTimeout)? && currency.is_current())
+        Ok(has_text.map_err(|_| TextTimeout)? && is_checked && currency.is_current())
     }
 
     /// Waits briefly for the texts that are being downloaded. A read delivers only entries, and a

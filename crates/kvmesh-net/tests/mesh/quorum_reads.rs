@@ -295,3 +295,17 @@ fn names_that_a_read_has_found_are_listed_with_their_texts() {
         assert_eq!(mesh.names().list_names().len(), 1);
     });
 }
+
+#[test]
+fn unknown_name_is_not_denied_by_a_box_that_has_yet_to_notice_its_outage() {
+    run_with_seeds(async |seed| {
+        let cluster = start_idle_cluster(seed, 8).await;
+        let mesh = &cluster.meshes[7];
+        assert_eq!(request_model(mesh, "absent").await, Response::Current);
+        cluster
+            .network
+            .apply_fault(&LinkFault::OneWayPartition(vec![7]));
+        assert_eq!(request_model(mesh, "absent").await, Response::NotCurrent);
+        assert!(mesh.currency().is_current(), "the outage was noticed");
+    });
+}
