@@ -92,11 +92,38 @@ pub struct ListResponse {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedPeerState", into = "EncodedPeerState")]
 pub struct PeerState {
     /// False for a blank card.
     pub is_voter: bool,
+    /// Such a box confirms nothing, so it must not stay in the quorum.
+    pub is_save_failing: bool,
     /// How long the peer has been current, if it is.
     pub current_duration: Option<Duration>,
+}
+
+/// Every listing carries the state, so its flags share a byte.
+type EncodedPeerState = (u8, Option<Duration>);
+
+const VOTER_FLAG: u8 = 1;
+const SAVE_FAILING_FLAG: u8 = 2;
+
+impl From<PeerState> for EncodedPeerState {
+    fn from(state: PeerState) -> Self {
+        let flags = u8::from(state.is_voter) * VOTER_FLAG
+            + u8::from(state.is_save_failing) * SAVE_FAILING_FLAG;
+        (flags, state.current_duration)
+    }
+}
+
+impl From<EncodedPeerState> for PeerState {
+    fn from((flags, current_duration): EncodedPeerState) -> Self {
+        Self {
+            is_voter: flags & VOTER_FLAG != 0,
+            is_save_failing: flags & SAVE_FAILING_FLAG != 0,
+            current_duration,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -182,9 +182,14 @@ impl Log {
         self.lock_replica().is_voter
     }
 
+    pub fn is_save_failing(&self) -> bool {
+        self.lock_replica().is_save_failing
+    }
+
     pub(super) fn get_peer_state(&self) -> PeerState {
         PeerState {
             is_voter: self.is_voter(),
+            is_save_failing: self.is_save_failing(),
             current_duration: self.inner.currency.get_current_duration(),
         }
     }

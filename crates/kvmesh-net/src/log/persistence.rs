@@ -146,7 +146,7 @@ impl Log {
                 self.lock_replica().blobs.insert(blob, state);
             }
         }
-        self.save(false).await?;
+        self.flush().await?;
         self.save_authors(&ids).await
     }
 
@@ -172,7 +172,13 @@ impl Log {
 
     /// Writes all unsaved entries and blobs to flash.
     pub async fn flush(&self) -> io::Result<()> {
-        self.save(false).await
+        let result = self.save(false).await;
+        self.lock_replica().is_save_failing = result.is_err();
+        if result.is_err() {
+            // Its retries also end the failure.
+            self.inner.saver_wakeup.notify_one();
+        }
+        result
     }
 
     /// Records on flash that this log has every confirmed entry, and may answer quorum reads. It

@@ -78,6 +78,8 @@ pub(super) struct Replica {
     /// Newest first.
     pub rejections: VecDeque<(EntryId, Rejection)>,
     pub is_voter: bool,
+    /// Whether the last attempt to write the unsaved entries and blobs has failed.
+    pub is_save_failing: bool,
     members: Arc<[Arc<Member>]>,
     name_budget: ReceiverBudget,
     deferral_end_time: Option<Instant>,
@@ -104,6 +106,7 @@ impl Replica {
             loaded_ids: BTreeSet::new(),
             rejections: VecDeque::new(),
             is_voter: false,
+            is_save_failing: false,
             members: Arc::default(),
             name_budget: ReceiverBudget::new(),
             deferral_end_time: None,

@@ -93,7 +93,7 @@ impl Operator {
                 .is_ok_and(|snapshot| !snapshot.get_active_sets().sets.is_empty())
         {
             return Err(ChangeError::Unconfirmed(format!(
-                "cannot name the first quorum: {error}"
+                "cannot name a quorum, or check that one is named: {error}"
             )));
         }
         Ok(Confirmation { quorum_error })

@@ -62,7 +62,8 @@ pub enum Request {
         change: EncodedChange,
         base: Option<EditBase>,
     },
-    /// Merges with these boxes. Is answered with [`Response::Boxes`], which lists those that respond.
+    /// Merges with these boxes. Is answered with [`Response::Boxes`], which lists those that respond
+    /// and can write the log.
     Probe(Vec<NodeId>),
     /// Copies the log to a write quorum of these boxes, which makes them voters.
     Transfer(Vec<NodeId>),

@@ -81,7 +81,7 @@ pub async fn restore_change(
     target.send_request(request).await.map(drop)
 }
 
-/// Returns those of `ids` that respond.
+/// Returns those of `ids` that respond and can write the log.
 pub async fn probe_boxes(
     target: &impl ChangeTarget,
     ids: Vec<NodeId>,

@@ -141,6 +141,38 @@ fn new_set_needs_a_write_quorum_of_the_new_and_of_the_old_set() {
 }
 
 #[test]
+fn members_that_cannot_write_are_replaced_until_their_cards_work_again() {
+    run_simulation(async {
+        let cluster = start_cluster(22).await;
+        let mut failing_indices = cluster.list_quorum_members();
+        failing_indices.retain(|index| *index != 0);
+        // One more than a write of 15 tolerates.
+        failing_indices.truncate(7);
+        for &index in &failing_indices {
+            cluster.network.get_disk(index).set_faults(DiskFaults {
+                write_error_share: 1.0,
+                ..DiskFaults::default()
+            });
+            let text = format!("edit {index}");
+            cluster.publish_template(0, &text).await.unwrap();
+        }
+        sleep_seconds(5).await;
+        let office = &cluster.meshes[0];
+        cluster.operator.update_quorum(office).await.unwrap();
+        let members = cluster.list_quorum_members();
+        assert_eq!(members.len(), 15);
+        assert!(failing_indices.iter().all(|index| !members.contains(index)));
+
+        let repaired_id = cluster.meshes[failing_indices[0]].local_id();
+        assert_eq!(office.probe_boxes(&[repaired_id]).await, []);
+        let disk = cluster.network.get_disk(failing_indices[0]);
+        disk.set_faults(DiskFaults::default());
+        sleep_seconds(35).await;
+        assert_eq!(office.probe_boxes(&[repaired_id]).await, [repaired_id]);
+    });
+}
+
+#[test]
 fn concurrent_sets_both_count_until_a_command_replaces_them() {
     run_simulation(async {
         let mut cluster = Cluster::start(LinkConfig::flat(8), 8).await;

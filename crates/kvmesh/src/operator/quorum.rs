@@ -83,7 +83,7 @@ fn print_quorum(client: &Client, output: Output) -> anyhow::Result<()> {
         for (label, id, is_responsive) in members {
             let state = match (label, is_responsive) {
                 (_, true) => "responds",
-                (Some(_), false) => "silent",
+                (Some(_), false) => "silent or cannot write",
                 (None, false) => "revoked or not listed",
             };
             table.push([

@@ -125,6 +125,10 @@ impl Reporter {
         let free_space = rustix::fs::statvfs(&self.data_directory).ok();
         let mut templates = Vec::from_iter(&status.published_templates);
         templates.sort_by_key(|template| !template.is_staged);
+        let is_log_failing = self
+            .node
+            .mesh()
+            .is_some_and(|mesh| mesh.log().is_save_failing());
         BoxReport {
             version: env!("CARGO_PKG_VERSION").to_owned(),
             model_name: info.name[..info.name.floor_char_boundary(MAX_NAME_BYTES)].to_owned(),
@@ -134,7 +138,7 @@ impl Reporter {
             can_reuse_state: !matches!(info.state_reuse, StateReuse::Unsupported { .. }),
             cache_budget_bytes: status.cache_budget_bytes,
             flash_free_bytes: free_space.map(|space| space.f_bavail.saturating_mul(space.f_frsize)),
-            failed_save_count: status.failed_save_count,
+            failed_save_count: status.failed_save_count + u64::from(is_log_failing),
             failed_audit_count: status.failed_audit_count,
             neighbor_count: neighbors.len(),
             reachable_neighbor_count: count_reachable(&neighbors),

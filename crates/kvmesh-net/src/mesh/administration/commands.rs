@@ -257,14 +257,12 @@ impl Mesh {
         result.map_err(ChangeError::create_failure)
     }
 
-    /// Merges the log with the boxes `ids`, and returns those that respond.
+    /// Merges the log with the boxes `ids`, and returns those that respond and can write it.
     pub async fn probe_boxes(&self, ids: &[NodeId]) -> Vec<NodeId> {
         let _exemption = self.transport().create_breaker_exemption();
         let probes = ids.iter().map(|&id| async move {
-            timeout(PROBE_TIMEOUT, self.log().merge_with(id))
-                .await
-                .ok()??;
-            Some(id)
+            let result = timeout(PROBE_TIMEOUT, self.log().merge_with(id)).await;
+            (!result.ok()??.is_save_failing).then_some(id)
         });
         join_all(probes).await.into_iter().flatten().collect()
     }
