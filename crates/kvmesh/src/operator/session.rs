@@ -345,7 +345,13 @@ impl OperatorSession {
         is_selected: fn(&Key) -> bool,
     ) -> anyhow::Result<Vec<Change>> {
         let merged = self.merge_replica(snapshot.register.clone())?;
-        let entries = merged.iter().filter(|entry| is_selected(&entry.body().key));
+        // Without the revocation that it was signed with, such a list would end a member's names.
+        let members = self.members_view.get_members();
+        let is_list_of_member = |key: &Key| matches!(key, Key::KeptNames(author) if members.iter().any(|member| member.id == *author));
+        let entries = merged.iter().filter(|entry| {
+            let key = &entry.body().key;
+            is_selected(key) && !is_list_of_member(key)
+        });
         self.replica
             .list_missing_changes(&entries.cloned().collect(), snapshot)
     }

@@ -1,10 +1,13 @@
 //! What the commands report of the quorum, and how they recover it.
 
+use futures::executor::block_on;
+use kvmesh_log::{Entry, EntryBody, Key};
+use kvmesh_net::operator::fetch_snapshot;
 use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::confirmed_changes::start_boxes;
-use crate::harness::{TestBox, wait_until};
+use crate::harness::{TestBox, create_operator, wait_until};
 
 fn get_text(test_box: &TestBox) -> Value {
     test_box.run_json_command(&["template", "show", "house"])["text"].take()
@@ -72,4 +75,61 @@ fn lost_quorum_is_reported_and_recovered_from_the_replica() {
         (get_text(&survivors[2]) == "new").then_some(())
     });
     survivors[1].publish_text("newer", &[&key_option]);
+}
+
+#[test]
+fn box_that_cannot_write_the_log_is_reported() {
+    let boxes = start_boxes(4);
+    let key_option = boxes[0].write_operator_key();
+    boxes[0].publish_text("old", &[&key_option]);
+    let temporary_path = boxes[3].config.data_directory.join("records/log.tmp");
+    wait_until("no write is running", || {
+        std::fs::create_dir(&temporary_path).ok()
+    });
+    boxes[0].publish_text("new", &[&key_option]);
+    wait_until("doctor reports the failed write", || {
+        let stdout = boxes[3].run_command(&["doctor", "--json"]).stdout;
+        let stdout = String::from_utf8(stdout).unwrap();
+        stdout.contains("\"failed_saves\"").then_some(())
+    });
+    let (stdout, _) = boxes[0].run_text_command(&["quorum", "show"]);
+    assert!(stdout.contains("silent or cannot write"), "{stdout}");
+}
+
+#[test]
+fn list_of_kept_names_is_not_restored_without_its_revocation() {
+    let boxes = start_boxes(3);
+    let key_option = boxes[0].write_operator_key();
+    boxes[0].publish_text("old", &[&key_option]);
+    // What `revoke --remove-names` leaves behind if its request does not reach the box.
+    let author = block_on(fetch_snapshot(&boxes[1]))
+        .unwrap()
+        .members_view
+        .box_id;
+    let body = EntryBody {
+        key: Key::KeptNames(author),
+        value: kvmesh_log::Value::Entries(Vec::new()),
+        version: 1,
+        supersedes: Vec::new(),
+        issued_unix_ms: 1,
+        nonce: [0; 16],
+    };
+    let operator = create_operator();
+    let entry = Entry::sign(&operator.public_key(), operator.key_pair(), body).unwrap();
+    let directory = boxes[0].directory.path().join("operator.key.replica");
+    std::fs::write(
+        directory.join(format!("{}.entry", entry.id())),
+        entry.encoded(),
+    )
+    .unwrap();
+    let has_list = || {
+        let snapshot = block_on(fetch_snapshot(&boxes[0])).unwrap();
+        snapshot.register.contains(&entry.id())
+    };
+
+    boxes[0].publish_text("new", &[&key_option]);
+    assert!(!has_list());
+    boxes[0].run_json_command(&["revoke", &author.to_string(), "--yes", &key_option]);
+    boxes[0].publish_text("newer", &[&key_option]);
+    assert!(has_list());
 }
