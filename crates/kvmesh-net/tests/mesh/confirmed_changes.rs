@@ -4,7 +4,7 @@ mod relabeling;
 
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 
-use crate::cluster::{Cluster, get_template_version, sleep_seconds};
+use crate::cluster::{Cluster, create_random_text, get_template_version, sleep_seconds};
 use crate::scale::set_nearest_peers;
 
 #[test]
@@ -21,7 +21,7 @@ fn catch_up_sees_an_edit_that_was_just_confirmed_far_away() {
         });
         for version in 1..=5 {
             sleep_seconds(300).await;
-            let text = version.to_string().repeat(20_000);
+            let text = create_random_text(20_000 + version);
             cluster.publish_template(0, &text).await.unwrap();
             let reader = &cluster.meshes[BOX_COUNT - version];
             reader.catch_up().await.unwrap();

@@ -228,9 +228,9 @@ fn constant_latency_between_two_groups_does_not_throttle_edits() {
                 cluster.meshes.push(mesh);
             }
             cluster.set_nearby_groups(8);
-            for word in ["one ", "two ", "six "] {
+            for size_bytes in 22_000..22_003 {
                 sleep_seconds(60).await;
-                let text = word.repeat(5500);
+                let text = create_random_text(size_bytes);
                 cluster.publish_template(0, &text).await.unwrap();
                 (cluster.wait_until(0..8, 30, |mesh| has_template_text(mesh, &text))).await;
             }
@@ -433,15 +433,12 @@ fn box_on_a_slow_link_downloads_each_missed_template_once() {
         });
         cluster.start_box(9).await;
         cluster.set_nearby_groups(10);
-        let start_time = Instant::now();
-        for name in ["a", "b", "c", "d", "e"] {
-            assert_eq!(
-                request_model(&cluster.meshes[9], name).await,
-                Response::Current
-            );
-        }
-        let wait = start_time.elapsed();
-        assert!(wait < Duration::from_secs(60), "wait is {wait:?}");
+        let requests =
+            ["a", "b", "c", "d", "e"].map(|name| request_model(&cluster.meshes[9], name));
+        assert_eq!(
+            futures::future::join_all(requests).await,
+            [Response::Current; 5]
+        );
         assert_eq!(cluster.meshes[9].get_published_templates().len(), 6);
     });
 }

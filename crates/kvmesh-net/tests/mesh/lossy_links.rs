@@ -24,7 +24,6 @@ use tokio::time::{Instant, sleep_until};
 use crate::cluster::create_random_text;
 use crate::cluster::{Cluster, has_template_text, run_with_seeds, sleep_seconds};
 use crate::delivery::start_idle_cluster;
-use crate::log_sync::append_text;
 use crate::requests::{Response, request_model};
 
 /// Drops the share `loss` of the packets between `group` and the other boxes.
@@ -358,9 +357,7 @@ fn revocation_is_confirmed_while_a_slow_group_downloads_a_long_edit() {
         sleep_seconds(120).await;
         *transmit_times.lock() = Some([Instant::now(); 2]);
         let (index, text) = (fast_indices[0], create_random_text(60_000));
-        // A confirmation would wait until the slow boxes have the text.
-        append_text(&cluster, index, "house", &text).await;
-        sleep_seconds(2).await;
+        cluster.publish_template(index, &text).await.unwrap();
         cluster.meshes[index].catch_up().await.unwrap();
         cluster.revoke_box(index, slow_indices[10]).await;
         assert!(!has_template_text(&cluster.meshes[slow_indices[0]], &text));

@@ -403,7 +403,7 @@ fn history_is_bounded_and_a_stale_edit_is_refused() {
         let (blob_paths, segment_paths): (Vec<_>, Vec<_>) =
             paths.iter().partition(|path| path.contains("blob-"));
         assert_eq!(blob_paths.len(), 9);
-        assert!(segment_paths.len() <= 2 * 17, "{segment_paths:?}");
+        assert!(segment_paths.len() <= 17, "{segment_paths:?}");
 
         let change = operator
             .sign_edit(&stale_snapshot, "house", TemplateEdit::Remove)

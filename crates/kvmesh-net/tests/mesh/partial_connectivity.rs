@@ -15,7 +15,9 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
 
-use crate::cluster::{Cluster, create_key_pair, has_template_text, run_with_seeds, sleep_seconds};
+use crate::cluster::{
+    Cluster, create_key_pair, create_random_text, has_template_text, run_with_seeds, sleep_seconds,
+};
 use crate::delivery::{has_new_text, list_names, start_idle_cluster};
 use crate::requests::{Response, expect_current_text, request_model};
 
@@ -213,9 +215,9 @@ fn two_boxes_with_one_key_both_get_each_edit() {
             let clone = cluster.start_on_platform(&platform, original_index, &cluster.invitation);
             let clone = clone.await;
             cluster.meshes.push(clone);
-            for word in ["one ", "two ", "six ", "ten "] {
+            for size_bytes in 20_000..20_004 {
                 sleep_seconds(100).await;
-                let text = word.repeat(5000);
+                let text = create_random_text(size_bytes);
                 cluster.publish_template(1, &text).await.unwrap();
                 (cluster.wait_until(0..=CLONE, 60, |mesh| has_template_text(mesh, &text))).await;
             }

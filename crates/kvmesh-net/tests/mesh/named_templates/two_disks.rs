@@ -135,7 +135,7 @@ fn request_after_a_start_waits_for_a_long_name_of_another_disk() {
     // Each box has one of the names.
     for index in [1, 5] {
         run_simulation(async {
-            let texts = ["cake", "soup"].map(|text| text.repeat(7000));
+            let texts = [28_000, 28_001].map(create_random_text);
             let (mut cluster, names) =
                 name_texts_with_disjoint_quorums(0, [&texts[0], &texts[1]]).await;
             sleep_seconds(30).await;
