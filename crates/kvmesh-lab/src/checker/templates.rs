@@ -105,7 +105,15 @@ fn is_required(run: &Run, prompt: &PromptEvidence, version: &TemplateVersion) ->
     let has_read_quorum = prompt.template.is_template_current == Some(true)
         && list_return_times_s(run, prompt.node, MAX_UNNOTICED_PAUSE_S)
             .any(|time_s| (version.confirmed_s..=prompt.sent_s).contains(&time_s));
-    had_time || has_read_quorum
+    // Whatever it states, a started node that has no link fault must wait for the edit.
+    let (timeline, end_s) = (&run.timeline, get_wait_end_s(prompt));
+    let had_to_catch_up = timeline.get_stops(prompt.node).iter().any(|stop| {
+        let period = stop.end..end_s;
+        (version.confirmed_s..=prompt.sent_s).contains(&stop.end)
+            && timeline.subtract_outages([prompt.node, publisher], vec![period.clone()]) == [period]
+            && !timeline.was_separated(prompt.node, &(version.confirmed_s..end_s))
+    });
+    had_time || has_read_quorum || had_to_catch_up
 }
 
 /// When `node` was started, or resumed from a pause of over `min_pause_s`.

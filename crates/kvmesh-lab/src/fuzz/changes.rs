@@ -342,8 +342,11 @@ impl ChangeLog {
                             .clone()
                             .any(|other| other.texts[index] == texts[index])
                     };
-                    is_accepted(0)
-                        && is_accepted(1)
+                    let is_whole = accepted_changes.clone().any(|other| other.texts == texts);
+                    let has_unconfirmed = accepted_changes
+                        .clone()
+                        .any(|other| other.confirmation_time.is_none());
+                    (is_whole || (has_unconfirmed && is_accepted(0) && is_accepted(1)))
                         && log.read(|register| change.is_in_register(register))
                         && (accepted_changes.skip(1).count() > HISTORY_LENGTH
                             || blobs.all(|blob| log.has_blob(&blob)))

@@ -59,6 +59,15 @@ fn a_restarted_node_that_is_current_has_the_edits_from_before_its_start() {
 }
 
 #[test]
+fn a_restarted_node_without_a_link_fault_has_the_edits_even_if_it_is_not_current() {
+    let mut fixture = create_fixture(80.0, Some(1));
+    fixture.evidence.prompts[0].template.is_template_current = Some(false);
+    fixture.add_fault(70.0, FaultAction::Kill, &[REQUESTER]);
+    fixture.add_fault(90.0, FaultAction::Start, &[REQUESTER]);
+    fixture.assert_violations(&[WrongAnswer]);
+}
+
+#[test]
 fn a_resumed_node_that_is_current_has_the_edits_of_its_pause() {
     let mut fixture = create_fixture(80.0, Some(1));
     fixture.add_fault(70.0, FaultAction::Pause, &[REQUESTER]);
