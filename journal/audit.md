@@ -679,6 +679,61 @@ A model that wrote none of them reviewed the changes to existing tests, checkers
 
 The objection to `689a70a` is settled: the check now counts only blocks under read errors. Another model found that change, and the one that makes W70's test pass, stricter than before.
 
+### Changes to tests and checkers for the log and its quorum
+
+A model that wrote none of them reviewed the changes to existing tests and checkers from `7d04cb7` to `c930b3f6`. It read the diffs, and compared the
+names of the tests at both ends. Only five promises of the records may change:
+
+1. A change without a write quorum is saved, but not confirmed.
+2. A running box that is cut off does not wait for the outage to end.
+3. A box that is not current 60 s after its start answers, and says so.
+4. Time orders concurrent edits, and names outlive their author's revocation.
+5. This release does not speak the protocol of earlier ones.
+
+**Repaired.** Each restored test passes, so none of these had hidden a fault of the product.
+
+| Commit | What had become weaker | Repair |
+| --- | --- | --- |
+| `26172b4e` | A restarted box that said "not current" could insert a replaced text at once, without any link fault. A product that never read the quorum would have passed for a minute after each start | Such a box must have the edit, whatever it says, unless a link fault has separated it since the confirmation. The rest of the commit is stricter |
+| `e93b137c` | After seed 27 failed, the fuzzer accepted the text in effect of one change beside the staged text of another, in every history | Only after an unconfirmed change, which is the case that the commit describes |
+| `e3aeb6c0` | The edit before a revocation beside a slow group was only appended, and got a head start of 2 s | It is confirmed again, without the delay |
+| `5f06a9a6` | Five concurrent requests on a slow link became sequential | Concurrent again |
+| `ff8a9aff` | The limit of 17 segments was doubled, which the message omits | 17 again |
+| None | Texts now travel compressed. That shrank the repeated words of five tests from 20 KB or more to about one packet: a far reader, a constant latency, two boxes with one key, a long name of another disk, and a joiner on a slow link | Random texts of the former sizes. The joiner's test had failed, and `29803424` repaired it |
+
+**Objections that remain.**
+
+| Commit | Objection |
+| --- | --- |
+| `28d1af77` | The fuzzer requires only three disks of a revocation or closure, never a write quorum. During a reconfiguration it accepts a write quorum of either set, where the product promises both. Only `quorum_sets.rs` and the model checker test those rules. Otherwise the commit is stricter |
+| `e93b137c` | The behavior behind it stays: an unconfirmed publication can take half effect, ending a confirmed staging without replacing the text. 0.7.0 had one record for both |
+| `a6cd35be` | `backup_of_a_blank_disk_undoes_no_withdrawal_that_was_unreachable` lost its assertion that the withdrawn name stays unlisted during the partition, and checks only the state after it. Pending names are deleted, but none of the five promises names this, and the message omits it |
+| `d1cd17b7` | `repeated_pauses_do_not_prolong_a_request` lost its lower limit, so it also passes if no pause is noticed. In the test of stalled neighbors, the holders may now find the box by themselves |
+| `32d9c09e` | Two cases of the link estimate that passed in 0.7.0 are now an expected failure (P102). Their limit is unchanged and the bug is listed, but why the estimate changed is untraced |
+| `c930b3f6` | After P81's test failed, its limit of 2 s was dropped for every box that ends up with the edit. The design allows a wait for the text, but the test can no longer tell that from a slow read. Filling the set in the other test follows promise 1 |
+| `3165605d` | W25 and S27 leave the list of known issues although neither is fixed. Their expected failures remain, and the threat model has them |
+| `cbf1e3e1`, `8f1ae1d6`, `41ac4adb`, `f8fea347`, `73dd2266`, `00cb5af1`, `874b982b`, `f5fe9111` | Form: they change or delete tests without saying so. `cbf1e3e1` drops the counts of boxes from two assertions, and merges two kinds of refusal. `8f1ae1d6` switched off all tests of names until `a6cd35be`, and deletes the test that the quorum's error names `kvmesh status --building`. The other changes follow an API, a deleted mechanism or promise 5 |
+
+**Accepted.**
+
+| Commit | Change | Strictness | Reason |
+| --- | --- | --- | --- |
+| `d1cd17b7`, `4480400d`, `174bc2a9` | Edits need a write quorum, so more boxes hold them, and small meshes grow. Requests assert `Current`, `NotCurrent` or `Refused`. P81, P89 and P95 must pass | Stricter in the response; weaker where one distant box outside the quorum has the edit, and for isolated boxes of sparse groups | Promises 1 to 3. P81's test now requires a marked answer, not the edit: that bug is closed by promise 2. `4480400d` restores the confirmations that the port had dropped |
+| `a6cd35be` | The scenarios of names run on the log, and L40's two expected failures pass | Equal or stricter | Promises 1 and 4. Every removed name has a successor. The disjoint quorums run with and without a set |
+| `ff8a9aff`, `cfc5ae96`, `be3c7fda`, `e3aeb6c0` | Histories move to kvmesh-log. Halves of six save without confirming. Refusals become successes where the computer's replica supplies the edit | Equal | Promises 1 and 4, and deleted mechanisms: digest lists, skipped versions, the list of seen revisions, the joint revocation of unchecked labels |
+| `72e6f1ff`, `117b0437` | L39's test merges both meshes. Three new cards confirm an edit that four tests had expected to be refused | Stricter; weaker | Promise 4 removes the loss that the refusal prevented. Only the test with one card checks the merge |
+| `5f06a9a6` | At 70 % loss the text may already have arrived, and a new test's window moves by 2 s | Equal | The slow uplink still asserts that precondition |
+| `518b4b54` | The count of gossip begins after 300 s instead of 120 s | Equal | It had charged each box's first quorum read to the records. The test injects no fault, and its limits stay |
+| `2953d747` | The lab's prompts select templates, and the checks of starvation exclude the wait for one | Stricter | No earlier prompt could wait, and `26172b4e` shortens the exclusion |
+| `7c690e69`, `808eafd9`, `d46144ad` | More required checks, a list of kept names applies at once, and a naming on each fixture | Stricter | The second had asserted a wrong answer |
+| `c1b4a0c3`, `ecb348ee`, `fbb5ad98` | The mocks of 0.4.0 and 0.6.0 leave | Weaker | Promise 5 |
+| `ef6b1bde`, `6839db76` | Four guard files of the new fixture are exempt from the corruption check | Equal | No earlier fixture's file is exempt by them, and nothing reads their content |
+| `81cd2a33`, `f756f0f1`, `7399ff1b` | Tests that relied on W74, W75 or a refused port | Equal | They asserted the bugs |
+| `ece601d4`, `ad48a10c`, `df8b3270`, `0a6af010`, `d96c2794`, `3573c0ab`, `5d1b2017` | Rates, sizes, names and addresses follow the product | Equal | No limit changes |
+
+Not read: `c82cfed4`, `ee3d6f09` and `2f27c12b`, which change the tests of the output's grammar; new tests, apart from the replacements below; and most of
+the move of bench/ (`3709ff8a`). Of the former test-mixed-mesh.sh, only the assertions were read. No test was run with a bug injected.
+
 ## Can the checker fail?
 
 A build that ignored slice digests and shared 16 tokens too many gave 13 wrong answers in 349, and 10 bad
@@ -722,9 +777,18 @@ The audit now starts each node in a session of its own. The product needed no ch
 The stale answer was fixed after the audit: a box that has a witness now waits up to 60 s for its first sync. Why 10 of 64 old disks
 (13 of 86 with 0.3.0) took 10 to 33 s after a kill of the whole mesh is still unknown.
 
-## Reproductions that the register makes impossible
+## Reproductions that the log makes impossible
 
 | Case | Why | Replacement |
 | --- | --- | --- |
 | `records/rollback_not_repeatable` | Its proxy waits for the field `records_hex` of a route that is gone, so the run is invalid | `interrupted_rollback_to_the_oldest_text_can_be_repeated` and `rollback_that_is_interrupted_after_its_confirmation_can_be_repeated` |
 | `operator/unequal_concurrent_edits` | It passes only because half of six boxes refuses the edit, and nothing is changed | `edits_of_two_computers_are_both_shown_and_either_can_be_restored`, and for unequal histories `losing_edit_stays_stored_and_flagged_until_an_edit_has_seen_it` |
+| `records/no_quorum_among_running_boxes` | Promise 1: ten running boxes of 202 are no quorum | `recovery_replaces_a_lost_quorum_and_returning_members_follow` and `lost_quorum_is_reported_and_recovered_from_the_replica`. `change_finds_the_few_running_boxes_of_a_large_mesh` keeps the search, while no set is named |
+| `network/edit_during_outage` | With 30 of 60 boxes off, its edit often lacks a write quorum | `box_whose_neighbors_and_predecessors_are_off_gets_an_edit`, with the same limit of 60 s, but at most 18 boxes off |
+| `freshness/unlisted_holder_ends_wait` | Its edit is confirmed while three of five boxes are off | `boxes_that_missed_a_join_and_an_edit_wait_for_the_holders`: two of seven are off, and the holders are 25 s late as before |
+| `freshness/restored_holder_ends_wait` | Its edit is confirmed while three of six boxes are off | `holder_with_a_restored_card_does_not_end_the_wait`: two are off, and the restored holder runs beside them |
+| `upgrade/mixed_mesh_404` | Promise 5: no old box takes part in a publication | `request_finds_a_confirmed_publication_of_a_series_before_its_batch`, and packaging/tests/test-mixed-mesh.sh for the answers during an upgrade. Weaker: that script has eight boxes, not 202 |
+| `upgrade/mixed_mesh_loses_history` | Promise 5: no old box confirms an edit | packaging/tests/test-mixed-mesh.sh, which checks every revision on every box and a rollback, and `partitions_and_old_disks_converge_on_every_confirmed_edit` for a lost card |
+
+The review above accepts these pairs: each replacement keeps the fault, and asserts the text or the wait. `upgrade/naming_after_upgrade` and
+`upgrade/name_overwritten_after_upgrade` stay possible, because three boxes confirm a name while no set is named. The review ran none of these scripts.
