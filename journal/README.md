@@ -98,6 +98,8 @@ Each file records one design decision: the problem, every option with its number
 - [An independent audit](audit.md)
 - [The link model, the simulator's speed, and random faults](simulator.md)
 - [The baseline and how the lab measures it](baseline.md)
+- [The baseline for the targets of size, faults and edits](targets-baseline.md)
+- [Simulating 5,000 boxes](large-simulations.md)
 - [Making the checker's verdicts and the baselines' figures mean something](checker-and-baselines.md)
 - [Reviewing the checks and the simulator](checker-review.md)
 - [The second fuzzer, planted bugs, and the soak](fuzzer-and-soak.md)
