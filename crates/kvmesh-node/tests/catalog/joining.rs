@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, PROMISED_DELAY_S, create_operator, run_with_seeds, sleep_seconds};
@@ -56,7 +58,10 @@ fn joiner_gets_a_neighbor_while_it_downloads_records() {
     run_simulation(async {
         let mut cluster = start_all_but_last(LinkConfig::flat(13), 4).await;
         for index in 0..12 {
-            let (name, text) = (format!("template-{index}"), "word ".repeat(12_000));
+            // Texts are compressed.
+            let mut rng = StdRng::seed_from_u64(index);
+            let text: String = (0..60_000).map(|_| rng.random_range('!'..='~')).collect();
+            let name = format!("template-{index}");
             let (operator, mesh) = (create_operator(), &cluster.nodes[0].mesh);
             operator.publish_template(mesh, &name, &text).await.unwrap();
         }
@@ -65,7 +70,7 @@ fn joiner_gets_a_neighbor_while_it_downloads_records() {
         cluster.start_nodes([12]).await;
         let has_neighbor = || !cluster.list_neighbors(12).is_empty();
         (cluster.wait_until(FIRST_NEIGHBOR_TIMEOUT_S, has_neighbor)).await;
-        assert!(cluster.nodes[12].mesh.is_catching_up());
+        assert!(cluster.nodes[12].mesh.get_published_templates().len() < 12);
     });
 }
 
