@@ -295,6 +295,12 @@ fn check_operator_files(fixture_directory: &Path) {
     wait_until("the republication has arrived", || {
         (show_texts("standalone") == expected_texts).then_some(())
     });
+
+    // Only a naming reads this file.
+    fs::write(building.get_path("soup.txt"), "A recipe for soup").unwrap();
+    building.run_command("flat", &["template", "name", "soup.txt", "--yes"]);
+    let log = fs::read_to_string(building.get_log_path("flat")).unwrap();
+    assert!(!log.contains("naming-debt"), "{log}");
 }
 
 #[test]
