@@ -6,9 +6,13 @@ use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::sync::Request;
 use serde::de::DeserializeOwned;
+use tokio::time::sleep;
 
 use super::handle::Log;
 use crate::transport::{CallProgress, Priority, RetryStep, Service};
+
+/// How long the response to the first attempt of an urgent call is accepted.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(24);
 
 #[derive(Clone, Copy)]
 pub(super) struct CallPolicy {
@@ -21,7 +25,7 @@ pub(super) struct CallPolicy {
 
 impl CallPolicy {
     /// The first request of a quorum read. It fails after 6 s of silence.
-    pub const READ: Self = Self::new(Priority::Immediate, 6, 1000, 1000);
+    pub const READ: Self = Self::new(Priority::Immediate, 5, 1000, 1000);
     /// The same for a read that no request waits for.
     pub const BACKGROUND_READ: Self = Self::new(Priority::Deadline, 4, 1000, 2000);
     /// Its further requests. The peer has just responded, so its silence is loss.
@@ -79,19 +83,30 @@ impl Log {
     ) -> Option<T> {
         let transport = self.transport();
         let payload = encode(request);
-        if policy.is_urgent() {
-            // Its first attempt yields neither to congestion nor to the pacing of first contacts.
-            let interval = policy.max_interval.max(transport.get_loss_timeout(&peer));
-            let timeout = interval * policy.attempt_count;
-            let call = transport.call(peer, Service::Log, &payload, policy.attempt_count, timeout);
-            return decode(&call.await.ok()?).ok();
+        let call_with_retries = async || {
+            let permit = transport.acquire_permit(Some(&peer), policy.priority).await;
+            let choose_step = |progress| policy.choose_step(progress);
+            let call =
+                transport.call_with_retries(peer, Service::Log, &payload, permit, choose_step);
+            Some(call.await?.payload)
+        };
+        if !policy.is_urgent() {
+            return decode(&call_with_retries().await?).ok();
         }
-        let permit = transport.acquire_permit(Some(&peer), policy.priority).await;
-        let choose_step = |progress| policy.choose_step(progress);
-        let response = transport
-            .call_with_retries(peer, Service::Log, &payload, permit, choose_step)
-            .await?;
-        decode(&response.payload).ok()
+        // Only the first attempt yields neither to congestion nor to the pacing of first contacts.
+        // After a power cut, the retries of hundreds of boxes would otherwise sustain the overload.
+        let first_attempt = transport.call(peer, Service::Log, &payload, 1, RESPONSE_TIMEOUT);
+        let retries = async {
+            let interval = policy.min_interval.max(transport.get_loss_timeout(&peer));
+            sleep(interval).await;
+            call_with_retries().await
+        };
+        let response = tokio::select! {
+            biased;
+            Ok(response) = first_attempt => response,
+            response = retries => response?,
+        };
+        decode(&response).ok()
     }
 }
 
