@@ -141,6 +141,11 @@ fn check_scattered_boxes(box_count: usize, select_side: fn(&Cluster) -> Vec<usiz
         cluster.wait_until(60, has_template).await;
         cluster.network.apply_fault(&LinkFault::Heal);
         sleep_seconds(120).await;
+        // The first set has only the scattered boxes, of which two will be cut off.
+        operator
+            .update_quorum(&cluster.nodes[0].mesh)
+            .await
+            .unwrap();
 
         // A partition leaves one box that has just got a revocation with one that has missed it.
         let uninformed = side[1];
@@ -186,8 +191,13 @@ fn box_that_reconnects_to_a_few_distant_members_inserts_no_replaced_text_unmarke
         let request_template = async |index: usize| {
             let (mesh, start_time) = (&cluster.nodes[index].mesh, Instant::now());
             let is_current = mesh.wait_for_template("house", false).await.unwrap();
-            assert!(start_time.elapsed() <= Duration::from_secs(2));
             let has_edit = mesh.get_published_templates()[0].text.as_deref() == Some("new");
+            // A box that has read the entry also waits for its text.
+            let wait = start_time.elapsed();
+            assert!(
+                has_edit || wait <= Duration::from_secs(2),
+                "wait is {wait:?}"
+            );
             assert!(
                 has_edit || !is_current,
                 "box {index} inserts a replaced text unmarked"
