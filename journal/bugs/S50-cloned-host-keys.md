@@ -7,3 +7,5 @@ It deletes the marker last, so a power cut repeats it. systemd's `ConditionFirst
 The name is not the flat's label, which can change, and need not be a valid host name.
 
 `packaging/tests/test-package.sh` runs the script on two copies of a root directory.
+
+If the prepared card starts again before it is copied, it consumes the marker, and its copies share the new keys. The guide says to repeat the script then. Comparing the card's serial number at each start would cover that, but needs real cards to test.

@@ -417,3 +417,21 @@ fn invalid_name_or_text_is_refused() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "the publication has half of its effect")]
+fn known_issue_interrupted_publication_ends_a_staging_only_together_with_its_text() {
+    let base = create_register([create_publication("a"), create_staging("b")]);
+    let request = create_request(&base, create_publication("c"), 10);
+    let edit = sign_edit(&create_operator(), &base, &request).unwrap();
+    for entry in edit.change.entries {
+        let mut register = base.clone();
+        register.extend([entry]);
+        let texts = get_texts(&register);
+        assert_ne!(
+            texts,
+            [Some("a"), None],
+            "the publication has half of its effect"
+        );
+    }
+}
