@@ -29,6 +29,8 @@ MAX_SCHEMA_BYTES = 128 << 10
 MAX_SCHEMA_VALUE_COUNT = 4096
 # A random value may violate a bound or a pattern, which only validation enforces.
 ACCEPTED_OUTCOMES = ("200", "400 does not fit")
+# The grammar must enforce the named rules in an ordinary schema, so they are causes of their own.
+ERROR_CAUSE_PATTERN = 'does not fit|rule "(?:required|enum)"|no token|memory or stack|CPU time'
 ORDINARY_LEAVES: list[Any] = [
     {"type": "string", "description": None},
     {"type": ["boolean", "null"]},
@@ -114,7 +116,7 @@ def send_prompt(url: str, schema: Any, seed: int) -> tuple[str, float]:
     try:
         urllib.request.urlopen(f"{url}/api/generate", body.encode(), timeout=TIMEOUT_S).read()
     except urllib.error.HTTPError as error:
-        causes = re.findall("does not fit|no token|memory or stack|CPU time", error.read().decode())
+        causes = re.findall(ERROR_CAUSE_PATTERN, json.load(error)["error"])
         outcome = f"{error.code} {', '.join(causes) or 'unsupported'}"
     return outcome, time.monotonic() - start_time
 
