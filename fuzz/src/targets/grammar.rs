@@ -33,6 +33,28 @@ impl TokenSampler for ReplayedModel<'_> {
     }
 }
 
+/// Only the quotes around a number may be omitted.
+fn check_value(actual: &Value, expected: &Value) {
+    match (actual, expected) {
+        (Value::Number(_), Value::String(text)) => {
+            assert_eq!(*actual, text.parse::<Value>().unwrap());
+        }
+        (Value::Array(items), Value::Array(expected_items)) => {
+            assert_eq!(items.len(), expected_items.len());
+            for (item, expected_item) in items.iter().zip(expected_items) {
+                check_value(item, expected_item);
+            }
+        }
+        (Value::Object(fields), Value::Object(expected_fields)) => {
+            assert!(fields.keys().eq(expected_fields.keys()));
+            for (key, field) in fields {
+                check_value(field, &expected_fields[key]);
+            }
+        }
+        _ => assert_eq!(actual, expected),
+    }
+}
+
 /// `input` is a line with a schema, and the output. A finished answer must be JSON, and without a
 /// choice it must have the output's value.
 pub fn check_grammar(input: &[u8]) {
@@ -55,7 +77,7 @@ pub fn check_grammar(input: &[u8]) {
                 if let (Ok(expected), 0) =
                     (serde_json::from_slice::<Value>(output), model.choice_count)
                 {
-                    assert_eq!(serde_json::from_slice::<Value>(&answer).unwrap(), expected);
+                    check_value(&serde_json::from_slice(&answer).unwrap(), &expected);
                 }
                 return;
             }
