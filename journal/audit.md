@@ -792,3 +792,21 @@ The stale answer was fixed after the audit: a box that has a witness now waits u
 
 The review above accepts these pairs: each replacement keeps the fault, and asserts the text or the wait. `upgrade/naming_after_upgrade` and
 `upgrade/name_overwritten_after_upgrade` stay possible, because three boxes confirm a name while no set is named. The review ran none of these scripts.
+
+
+## Tests of the grammar that never substitutes
+
+A model that had written none of them reviewed c82cfed4, ee3d6f09 and the deletions in 2f27c12b.
+
+| Change | Verdict |
+| --- | --- |
+| `dialects` and `process` ask the validator, not the grammar, to refuse a value | Kept, and as strict as the promise allows. Closed objects are still asserted on the grammar |
+| The random models follow enums, and the real model's JSON has another question | Accepted. The old inputs are now errors by design, and `11.7 million` is a case of its own |
+| Limits on nodes and references, and the killed grammar process | The mechanisms are gone, and the same inputs must be answered |
+| Key order, the started call and the undeclared argument | Kept with the new promise. The last is `test_undeclared_argument_passes_unless_it_is_forbidden` |
+| The unit tests of `schema_defaults.rs` | Their behavior is asserted in `process` and `substitution`. They were deleted with the code, not in a commit of their own |
+| The unit tests of `schema_size.rs` | **Three scenarios were lost:** the binary tree of references, the long constant beside unions, and the product of properties. `schemas_that_multiply_pass_a_valid_answer` restores them |
+| The schema audit accepts "does not fit" | **Too weak:** it passed a grammar that enforces nothing. A violation of `required` or `enum` in an ordinary schema fails it again |
+
+The same model found [W85](bugs/W85-quoted-number-replaced.md) and [H47](bugs/H47-unbounded-prefix-check.md), and fixed [W86](bugs/W86-optional-argument-invented.md).
+`fuzz/run` did not link, because it instrumented the build scripts.

@@ -64,5 +64,5 @@ With a captured request of Home Assistant and 20 model-written commands, 15 call
 
 ## What a choice can still do
 
-These are what the client asked for, and the manual says so. A strict `turn_on` may be called for "turn off". An undeclared key becomes a declared one, even an optional one with an invented value, and a missing required key gets a value.
-A type is a choice too: SmolLM2-135M answered 2 for an integer that the prompt gave as "twenty". Without it, a model that cannot see the schema would fail whenever it quotes a number.
+These are what the client asked for, and the manual says so. A strict `turn_on` may be called for "turn off". In a format, an undeclared key becomes a declared one, even an optional one with an invented value ([but not in a call](bugs/W86-optional-argument-invented.md)), and a missing required key gets a value.
+A type is a choice too, except for a string in place of a number: SmolLM2-135M answered 2 for "twenty", which [is now an error](bugs/W85-quoted-number-replaced.md).

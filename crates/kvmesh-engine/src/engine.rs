@@ -9,6 +9,7 @@ use bytes::Bytes;
 use kvmesh_core::Token;
 use kvmesh_core::block::VerifiedSlice;
 use kvmesh_core::digest::Fingerprint;
+use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
 use crate::{Snapshot, StateCopy, Tokenizer};
@@ -74,7 +75,7 @@ pub enum StateReuse {
     Unsupported { reason: String },
 }
 
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum OutputFormat {
     #[default]
     Text,
@@ -84,7 +85,7 @@ pub enum OutputFormat {
     ToolCalls,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ToolSchema {
     pub name: String,
     /// The JSON schema of a call's arguments.

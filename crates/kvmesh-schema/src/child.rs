@@ -5,6 +5,9 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use kvmesh_engine::{OutputFormat, ToolSchema};
+
+use crate::Grammar;
 use crate::limits::{limit_memory, restart_cpu_timer};
 use crate::protocol::{Request, read_message, write_message};
 use crate::validation::{Validator, create_validator, find_violation};
@@ -50,6 +53,15 @@ fn answer_request(
                 .map_err(|error| error.to_string())
                 .and_then(create_validator);
             write_message(socket, &result.map(|loaded| *validator = Some(loaded)))
+        }
+        Request::CheckPrefix {
+            schemas_json,
+            prefix,
+        } => {
+            *validator = None;
+            let result = serde_json::from_str::<(OutputFormat, Vec<ToolSchema>)>(&schemas_json)
+                .map(|(format, tools)| Grammar::new(&format, &tools, &prefix).is_ok());
+            write_message(socket, &result.map_err(|error| error.to_string()))
         }
         Request::FindViolation(json) => {
             let validator = validator.as_ref().ok_or("no validator is loaded");

@@ -7,11 +7,14 @@ use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
+use kvmesh_engine::{EngineError, OutputFormat, ToolSchema};
 use serde::de::DeserializeOwned;
+use serde_json::json;
 use tokio_util::sync::CancellationToken;
 
 use crate::SchemaError;
 use crate::child::ROLE_VARIABLE;
+use crate::grammar::INVALID_PREFIX_MESSAGE;
 use crate::protocol::{Request, read_message, write_message};
 
 const CANCELLATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -42,6 +45,28 @@ impl SchemaProcess {
     /// Describes how `json` violates the schema of [`Self::load_validator`].
     pub fn find_violation(&mut self, json: &str) -> Result<Option<String>, SchemaError> {
         self.send_request(Request::FindViolation(json.into()))
+    }
+
+    /// Refuses a `prefix` that [`crate::Grammar::new`] refuses, or follows only past the limits:
+    /// each of its values can cost a whole expansion. Unloads the validator.
+    pub fn check_prefix(
+        &mut self,
+        format: &OutputFormat,
+        tools: &[ToolSchema],
+        prefix: &str,
+    ) -> Result<(), EngineError> {
+        if prefix.is_empty() {
+            return Ok(());
+        }
+        let request = Request::CheckPrefix {
+            schemas_json: json!([format, tools]).to_string(),
+            prefix: prefix.into(),
+        };
+        match self.send_request(request) {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(EngineError::InvalidRequest(INVALID_PREFIX_MESSAGE.into())),
+            Err(error) => Err(error.into_engine_error("the final assistant message")),
+        }
     }
 
     fn send_request<T: DeserializeOwned>(&mut self, request: Request) -> Result<T, SchemaError> {

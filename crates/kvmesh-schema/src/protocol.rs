@@ -10,6 +10,11 @@ use serde::{Deserialize, Serialize};
 pub enum Request {
     LoadValidator(String),
     FindViolation(String),
+    /// The format and the tools are JSON, because postcard cannot decode a `Value`.
+    CheckPrefix {
+        schemas_json: String,
+        prefix: String,
+    },
 }
 
 pub fn write_message(mut writer: impl Write, message: &impl Serialize) -> io::Result<()> {

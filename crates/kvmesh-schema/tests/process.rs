@@ -62,6 +62,18 @@ fn cancellation_ends_a_compilation_before_its_time_limit() {
 }
 
 #[test]
+fn long_prefix_is_followed_only_within_the_time_limit() {
+    let constants = Vec::from_iter((0..2000).map(|index| json!({"const": index})));
+    let format = OutputFormat::JsonSchema(json!({"items": {"anyOf": constants}}));
+    let mut process = SchemaProcess::default();
+    let mut check_prefix = |prefix: &str| process.check_prefix(&format, &[], prefix);
+    let error = check_prefix(&format!("[{}", "1,".repeat(500_000))).unwrap_err();
+    assert!(error.to_string().contains("CPU time"), "{error}");
+    check_prefix("[1,").unwrap();
+    check_prefix("[true").unwrap_err();
+}
+
+#[test]
 fn long_constants_are_not_rounded() {
     let mut process = SchemaProcess::default();
     for (constant, neighbor) in [

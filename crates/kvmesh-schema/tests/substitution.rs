@@ -287,6 +287,50 @@ fn types_keys_and_constants_are_choices() {
 }
 
 #[test]
+fn quoted_number_keeps_its_value_or_reaches_the_validator() {
+    for (preferred, substitute, expected) in [
+        (r#""2022""#, "2020", "2022"),
+        (r#""-1.5e3""#, "1", "-1.5e3"),
+        (r#""1,250 euros""#, "1", r#""1,250 euros""#),
+        (r#""07:30""#, "7.3", r#""07:30""#),
+        (r#""twenty""#, "2", r#""twenty""#),
+        (r#""007""#, "7", r#""007""#),
+        (r#""""#, "0", r#""""#),
+    ] {
+        let [preferred, substitute, expected] =
+            [preferred, substitute, expected].map(|value| format!(r#"{{"a": [1, {value}]}}"#));
+        for item in [json!({"type": "number"}), json!({"enum": [1, 2]})] {
+            let schema = create_schema(json!({"items": item}));
+            check_json(&schema, &[&preferred, &substitute], Ok(&expected));
+        }
+    }
+    let format = OutputFormat::JsonSchema(create_schema(json!({"type": "number"})));
+    assert!(Grammar::new(&format, &[], r#"{"a": "1""#).is_err());
+}
+
+#[test]
+fn undeclared_argument_never_becomes_an_optional_one() {
+    let tools = [ToolSchema {
+        name: "dim".into(),
+        parameters: json!({"properties": {"room": {}, "level": {}}, "required": ["room"]}),
+        is_strict: true,
+    }];
+    let check_call = |arguments: &[&str], expected: &str| {
+        let calls = Vec::from_iter(arguments.iter().map(|json| format_call("dim", json)));
+        let scripts = Vec::from_iter(calls.iter().map(String::as_str));
+        let expected = format_call("dim", expected);
+        check_answer(&OutputFormat::ToolCalls, &tools, &scripts, Ok(&expected));
+    };
+    let preferred = r#"{"room": 1, "hue": 2}"#;
+    check_call(&[preferred, r#"{"room": 1, "level": 2}"#], preferred);
+    let required = r#"{"room": 1}"#;
+    check_call(
+        &[r#"{"hue": 2}"#, r#"{"level": 2, "room": 1}"#, required],
+        required,
+    );
+}
+
+#[test]
 fn only_a_strict_tool_constrains_a_call() {
     let [lenient, strict] = [false, true].map(|is_strict| create_tool("turn_on", is_strict));
     let mixed_tools = [strict.clone(), create_tool("dim", false)];
@@ -484,6 +528,38 @@ fn schema_that_expands_past_the_limit_is_only_validated() {
     let schema = json!({"properties": {"x": {"allOf": vec![choice; 64]}, "y": {"const": "yes"}}});
     let scripts = [r#"{"x": {}, "y": "no"}"#, r#"{"x": {}, "y": "yes"}"#];
     check_json(&schema, &scripts, Ok(scripts[1]));
+}
+
+#[test]
+fn schemas_that_multiply_pass_a_valid_answer() {
+    let mut definitions = Value::from_iter((0..18).map(|index| {
+        let link = json!({"type": "object", "$ref": format!("#/$defs/{}", index + 1)});
+        (
+            index.to_string(),
+            json!({"properties": {"a": link, "b": link}}),
+        )
+    }));
+    definitions["18"] = json!({});
+    let properties = Value::from_iter((0..500).map(|index| (index.to_string(), json!({}))));
+    let object = json!({"properties": properties});
+    let choice = json!({"anyOf": [{"required": ["a"]}, {"required": ["b"]}]});
+    let long_constant = json!({"const": "a".repeat(80_000)});
+    for (schema, answer) in [
+        (
+            json!({"$ref": "#/$defs/0", "$defs": definitions}),
+            r#"{"b": "#.repeat(18) + "{}" + &"}".repeat(18),
+        ),
+        (
+            json!({"properties": {"a": long_constant}, "allOf": vec![choice; 10]}),
+            r#"{"b": 1}"#.into(),
+        ),
+        (
+            json!({"allOf": [{"additionalProperties": object}, object]}),
+            r#"{"7": {"8": 1}}"#.into(),
+        ),
+    ] {
+        check_json(&schema, &[&answer], Ok(&answer));
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@ use kvmesh_engine::{OutputFormat, ToolCall, ToolSchema};
 use serde_json::json;
 
 use super::json::{JsonParser, Refusal, SYNTAX_RULE, is_whitespace};
+use super::scalars::NumberPart;
 use super::schemas::{NodeId, Schemas};
 
 const OPENING_TAG: &[u8] = ToolCall::OPENING_TAG.as_bytes();
@@ -44,6 +45,8 @@ pub struct AnswerParser {
     text: Vec<u8>,
     /// A comma joins `text` only once a member follows it.
     has_pending_comma: bool,
+    /// An open string in place of a number. It joins `text` once it is complete.
+    quoted_number: Vec<u8>,
 }
 
 impl AnswerParser {
@@ -66,12 +69,16 @@ impl AnswerParser {
             whitespace_bytes: 0,
             text: Vec::new(),
             has_pending_comma: false,
+            quoted_number: Vec::new(),
         }
     }
 
     /// Returns whether `prefix` can start the answer. A final tag is the client's request for a call.
     pub fn push_prefix(&mut self, prefix: &str) -> bool {
-        let is_accepted = prefix.bytes().all(|byte| self.push_byte(byte).is_ok());
+        // A quote that the client has written cannot be omitted.
+        let is_accepted = prefix
+            .bytes()
+            .all(|byte| self.push_byte(byte).is_ok() && self.quoted_number.is_empty());
         if matches!(self.position, Position::BeforeOptionalCall) {
             self.position = self.start_call();
         }
@@ -81,7 +88,7 @@ impl AnswerParser {
     }
 
     /// Returns the new part of the answer. Its JSON is spaced like `{"a": 1, "b": 2}`, has no
-    /// trailing comma, and has escapes for the control characters in strings.
+    /// trailing comma and no quotes around a number, and has escapes for the control characters in strings.
     pub fn take_text(&mut self) -> Vec<u8> {
         std::mem::take(&mut self.text)
     }
@@ -102,6 +109,11 @@ impl AnswerParser {
 
     fn is_in_string(&self) -> bool {
         self.get_json_parser().is_some_and(JsonParser::is_in_string)
+    }
+
+    fn is_in_quoted_number(&self) -> bool {
+        self.get_json_parser()
+            .is_some_and(JsonParser::is_in_quoted_number)
     }
 
     fn is_in_free_value(&self) -> bool {
@@ -163,9 +175,22 @@ impl AnswerParser {
         match byte {
             b',' if is_between_strings => self.has_pending_comma = true,
             b':' if is_between_strings => self.text.extend(b": "),
+            _ if self.is_in_quoted_number() => self.quoted_number.push(byte),
+            _ if !self.quoted_number.is_empty() => self.finish_quoted_number(),
             _ => self.text.push(byte),
         }
         Ok(())
+    }
+
+    /// A string that is no number stays a string, which the validator refuses.
+    fn finish_quoted_number(&mut self) {
+        let mut string = std::mem::take(&mut self.quoted_number);
+        if NumberPart::is_number(&string[1..]) {
+            self.text.extend(&string[1..]);
+        } else {
+            string.push(b'"');
+            self.text.extend(string);
+        }
     }
 
     fn advance_position(&mut self, byte: u8) -> Result<(), Refusal> {
@@ -247,7 +272,7 @@ impl AnswerParser {
 
     fn start_call(&self) -> Position {
         self.call_root.map_or(Position::Text(0), |root| {
-            Position::Call(JsonParser::new(self.schemas.clone(), root))
+            Position::Call(JsonParser::for_call(self.schemas.clone(), root))
         })
     }
 

@@ -91,15 +91,27 @@ impl Container {
 
     /// Returns `None` if any key is allowed.
     fn list_next_keys(&self) -> Option<Arc<[Arc<str>]>> {
-        let mut keys = match self.is_closing {
-            true if self.can_close() => BTreeSet::new(),
-            true => merge_sets(self.matches.iter().map(|item| Some(&item.required_keys)))?,
-            false => merge_sets(self.matches.iter().map(|item| item.keys.as_ref()))?,
-        };
+        if self.is_closing {
+            return Some(self.list_missing_keys());
+        }
+        let keys = merge_sets(self.matches.iter().map(|item| item.keys.as_ref()))?;
+        Some(self.remove_present_keys(keys))
+    }
+
+    /// Returns the required keys without which it cannot close.
+    fn list_missing_keys(&self) -> Arc<[Arc<str>]> {
+        if self.can_close() {
+            return Arc::default();
+        }
+        let keys = self.matches.iter().flat_map(|item| &item.required_keys);
+        self.remove_present_keys(keys.cloned().collect())
+    }
+
+    fn remove_present_keys(&self, mut keys: BTreeSet<Arc<str>>) -> Arc<[Arc<str>]> {
         for key in &self.keys {
             keys.remove(key);
         }
-        Some(keys.into_iter().collect())
+        keys.into_iter().collect()
     }
 }
 
@@ -110,9 +122,18 @@ pub struct JsonParser {
     /// Of the value that starts, or is open, within the last container.
     matches: Matches,
     position: Position,
+    /// The prompt has a tool's schema, so a key outside it is no guess at an optional one.
+    is_call: bool,
 }
 
 impl JsonParser {
+    pub fn for_call(schemas: Arc<Schemas>, root: NodeId) -> Self {
+        Self {
+            is_call: true,
+            ..Self::new(schemas, root)
+        }
+    }
+
     pub fn new(schemas: Arc<Schemas>, root: NodeId) -> Self {
         let intersections = [(0, Intersection::from_node(root))];
         let alternatives = Alternatives::expand(&schemas, &intersections, MAX_EXPANDED_SIZE);
@@ -121,6 +142,7 @@ impl JsonParser {
             containers: Vec::new(),
             matches: Matches::new(alternatives),
             position: Position::BeforeValue,
+            is_call: false,
         }
     }
 
@@ -142,6 +164,15 @@ impl JsonParser {
             Position::String(string) | Position::Key(string) => !string.is_free(),
             position => matches!(position, Position::Literal(_)),
         }
+    }
+
+    /// Whether the model has opened a string where the schema allows only a number instead.
+    pub fn is_in_quoted_number(&self) -> bool {
+        matches!(self.position, Position::String(_)) && !self.allows_type(Types::STRING)
+    }
+
+    fn allows_type(&self, types: Types) -> bool {
+        self.matches.iter().any(|item| item.types.contains(types))
     }
 
     /// Whether a character of a string may follow.
@@ -178,7 +209,8 @@ impl JsonParser {
             }
             Position::Key(string) => {
                 let key = string.finish().ok_or(refusal)?;
-                self.finish_key(key)?
+                self.finish_key(key)?;
+                true
             }
             Position::Number(part) => part.advance(byte).map(|next| *part = next).is_some(),
             Position::Literal(bytes) => {
@@ -199,7 +231,10 @@ impl JsonParser {
             }
             Position::BeforeKey(keys) => {
                 let has_key = keys.as_ref().is_none_or(|keys| !keys.is_empty());
-                self.position = Position::Key(OpenString::new(keys.take()));
+                // With all required keys present, a choice could only invent an optional argument.
+                let is_free =
+                    self.is_call && self.containers.last().is_some_and(Container::can_close);
+                self.position = Position::Key(OpenString::new(keys.take().filter(|_| !is_free)));
                 byte == b'"' && has_key
             }
             Position::BeforeColon => byte == b':' && self.expect_value(),
@@ -219,7 +254,6 @@ impl JsonParser {
         let container = self.containers.last();
         let is_after_number = container.is_some_and(|container| container.is_last_value_number);
         let is_closing_byte = matches!(byte, None | Some(b']' | b'}'));
-        let allows_type = |types| self.matches.iter().any(|item| item.types.contains(types));
         let is_choice = match &self.position {
             Position::String(string) | Position::Key(string) => !string.is_free(),
             Position::Number(part) => part.is_complete() && byte.is_none(),
@@ -231,10 +265,10 @@ impl JsonParser {
             // A value that the model has omitted would be invented, unless only a choice is allowed.
             Position::BeforeValue if is_closing_byte && container.is_some() => {
                 let is_in_object = container.is_some_and(|container| container.is_object);
-                offers_choice && is_in_object && !allows_type(Types::NULL)
+                offers_choice && is_in_object && !self.allows_type(Types::NULL)
             }
             // The next best token could turn .5 into 5.
-            Position::BeforeValue if byte == Some(b'.') && allows_type(Types::NUMBER) => false,
+            Position::BeforeValue if byte == Some(b'.') && self.allows_type(Types::NUMBER) => false,
             _ => offers_choice,
         };
         match is_choice {
@@ -244,30 +278,41 @@ impl JsonParser {
     }
 
     /// Prepares the choice after `refused_byte`: a value that the model has ended cannot continue,
-    /// and a container that it has closed gets only its required keys.
+    /// and only required keys follow a refused end of a container, or replace a key of a call.
     pub fn restrict_choice(&mut self, refused_byte: Option<u8>) {
         match self.position {
             Position::Number(_) => self.finish_value(Position::AfterValue),
             Position::AfterScalar => self.position = Position::AfterValue,
             _ => {}
         }
-        if let Some(container) = self.containers.last_mut()
-            && matches!(refused_byte, None | Some(b']' | b'}' | b'<'))
-        {
-            match &mut self.position {
-                Position::AfterValue => container.is_closing = true,
-                Position::BeforeKey(keys) if refused_byte != Some(b'<') => {
-                    container.is_closing = true;
-                    *keys = container.list_next_keys();
-                }
-                _ => {}
+        let Some(container) = self.containers.last_mut() else {
+            return;
+        };
+        let is_closing_byte = matches!(refused_byte, None | Some(b']' | b'}'));
+        match &mut self.position {
+            Position::AfterValue if is_closing_byte || refused_byte == Some(b'<') => {
+                container.is_closing = true;
             }
+            Position::BeforeKey(keys) if is_closing_byte => {
+                container.is_closing = true;
+                *keys = container.list_next_keys();
+            }
+            Position::BeforeKey(keys) if self.is_call && !container.can_close() => {
+                *keys = Some(container.list_missing_keys())
+            }
+            Position::Key(string) if self.is_call => {
+                string.set_choices(container.list_missing_keys())
+            }
+            _ => {}
         }
     }
 
     fn start_value(&mut self, byte: u8) -> Result<bool, Refusal> {
         let strings = self.matches.alternatives.strings.clone();
+        // Masking the quote would turn "1,250" into 1. A quote that starts the answer is only text.
+        let is_quoted_number = !self.containers.is_empty() && !self.allows_type(Types::STRING);
         let (types, position) = match byte {
+            b'"' if is_quoted_number => (Types::NUMBER, Position::String(OpenString::new(None))),
             b'{' | b'[' => return self.open_container(byte == b'{'),
             b'"' => (Types::STRING, Position::String(OpenString::new(strings))),
             b'-' => (Types::NUMBER, Position::Number(NumberPart::Sign)),
@@ -344,7 +389,7 @@ impl JsonParser {
         true
     }
 
-    fn finish_key(&mut self, key: Arc<str>) -> Result<bool, Refusal> {
+    fn finish_key(&mut self, key: Arc<str>) -> Result<(), Refusal> {
         let container = self
             .containers
             .last_mut()
@@ -357,7 +402,11 @@ impl JsonParser {
         self.position = Position::BeforeColon;
         let allows_key =
             |item: &Alternative| item.keys.as_ref().is_none_or(|keys| keys.contains(&key));
-        Ok(container.matches.retain(allows_key))
+        // The validator decides on an undeclared key of a call.
+        if container.matches.iter().any(allows_key) {
+            container.matches.retain(allows_key);
+        }
+        Ok(())
     }
 
     fn finish_string(&mut self, text: &str, is_free: bool) -> bool {
@@ -367,9 +416,10 @@ impl JsonParser {
         };
         // The name of a strict tool selects that tool.
         let is_constant = self.matches.iter().any(has_constant);
-        let is_allowed = self.matches.retain(|item| {
-            has_constant(item) || item.strings.is_none() && !(is_constant && item.is_fallback)
-        });
+        let is_allowed = self.is_in_quoted_number()
+            || self.matches.retain(|item| {
+                has_constant(item) || item.strings.is_none() && !(is_constant && item.is_fallback)
+            });
         self.finish_value(match is_free {
             true => Position::AfterScalar,
             false => Position::AfterValue,

@@ -19,7 +19,7 @@ use crate::reject_output;
 use answer::AnswerParser;
 use json::{JsonParser, Refusal, is_whitespace};
 
-const INVALID_PREFIX_MESSAGE: &str =
+pub const INVALID_PREFIX_MESSAGE: &str =
     "the final assistant message must start the requested JSON or a call of an offered tool";
 /// Of the answer's end, in an error message.
 const QUOTED_BYTES: usize = 60;

@@ -24,6 +24,11 @@ impl OpenString {
         }
     }
 
+    /// `choices` is sorted.
+    pub fn set_choices(&mut self, choices: Arc<[Arc<str>]>) {
+        self.choices = Some(choices);
+    }
+
     /// Whether any string is allowed.
     pub fn is_free(&self) -> bool {
         self.choices.is_none()
@@ -133,6 +138,14 @@ impl NumberPart {
             (ExponentMark | ExponentSign | Exponent, b'0'..=b'9') => Exponent,
             _ => return None,
         })
+    }
+
+    /// Whether `text` is exactly one JSON number.
+    pub fn is_number(text: &[u8]) -> bool {
+        let mut bytes = text.strip_prefix(b"-").unwrap_or(text).iter().copied();
+        bytes
+            .try_fold(Self::Sign, Self::advance)
+            .is_some_and(Self::is_complete)
     }
 
     pub fn is_complete(self) -> bool {

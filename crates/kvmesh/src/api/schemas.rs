@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use kvmesh_engine::{OutputFormat, ToolSchema};
-use kvmesh_schema::{Grammar, SchemaError, SchemaProcess, count_values};
+use kvmesh_schema::{SchemaError, SchemaProcess, count_values};
 use serde_json::Value;
 
 use super::ApiError;
@@ -73,7 +73,7 @@ pub fn admit_schemas(
     };
     let (tools, tool_rules): (Vec<_>, _) = tools.into_iter().map(convert_tool).unzip();
     // A streamed request gets a 400 for an invalid prefix only before its submission.
-    Grammar::new(&format, &tools, answer_prefix)?;
+    process.check_prefix(&format, &tools, answer_prefix)?;
     Ok(AdmittedSchemas {
         format,
         tools,
