@@ -117,6 +117,13 @@ count_packets() {
     done | awk '/^kvmesh_control_sent_packets_total/ { count += $2 } END { print count }'
 }
 
+is_mesh_idle() {
+    local packet_count
+    packet_count=$(count_packets)
+    sleep $catalog_delay_s
+    [ $(($(count_packets) - packet_count)) -lt 80 ]
+}
+
 all_boxes=("${boxes[@]}" "${revoked_boxes[@]}")
 for index in "${!all_boxes[@]}"; do
     addresses[${all_boxes[index]}]=$(print_address $((index + 1)))
@@ -216,7 +223,6 @@ start_box new box5
 wait_until has_same_revisions box5
 echo "ok: a blank card gets the revisions"
 
-sleep $catalog_delay_s
-packet_count=$(count_packets)
-sleep $catalog_delay_s
-assert_json "idle packets in $catalog_delay_s s" $(($(count_packets) - packet_count)) '. < 80'
+# The usage reports of the prompts can still be on their way.
+wait_until is_mesh_idle
+echo "ok: the mesh is idle"
