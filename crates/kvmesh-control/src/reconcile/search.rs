@@ -44,7 +44,9 @@ const UNSYNCED_ADDRESS_EXCHANGE_DELAY: Duration = Duration::from_secs(30);
 /// With the first round, this covers the direct peers.
 const LOCAL_WINDOW_SIZE: usize = 5;
 /// Of the first round. A few boxes that were off together have missed the same revocation.
-const SMALL_MESH_WINDOW_SIZE: usize = 6;
+const DIRECT_MESH_WINDOW_SIZE: usize = 6;
+/// In a larger mesh, that many handshakes would cross relays, and congest slow links after a power cut.
+const MAX_DIRECT_MESH_MEMBER_COUNT: usize = 9;
 const DIRECT_ROUND_COUNT: u32 = 2;
 /// Makes up for the local period, so that a box asks the last of 600 members within 30 s.
 const DISTANT_WINDOW_SIZE: usize = 120;
@@ -101,9 +103,11 @@ impl SearchRun {
 impl PeerSearch {
     pub fn new(now: Instant, member_count: usize, rng: &mut StdRng) -> Self {
         let (mut earliest_time, mut start_time) = (now, now);
-        let mut first_window_size = SMALL_MESH_WINDOW_SIZE;
+        let first_window_size = match member_count {
+            ..=MAX_DIRECT_MESH_MEMBER_COUNT => DIRECT_MESH_WINDOW_SIZE,
+            _ => NEARBY_LINK_COUNT,
+        };
         if member_count > MAX_SMALL_MESH_MEMBER_COUNT {
-            first_window_size = NEARBY_LINK_COUNT;
             let jitter = MAX_START_JITTER.min(START_JITTER_PER_MEMBER * member_count as u32);
             earliest_time += jitter.mul_f64(rng.random());
             start_time += NEIGHBOR_TIMEOUT;

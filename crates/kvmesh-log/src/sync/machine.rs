@@ -24,6 +24,11 @@ const MAX_DISTANT_PUSH_PERIOD: Duration = Duration::from_secs(20);
 /// pushes a second in a mesh of any size.
 const REPEATED_PUSH_WINDOW: Duration = Duration::from_secs(120);
 const REPEATED_PUSH_PERIOD_PER_MEMBER: Duration = Duration::from_millis(200);
+/// This many pushes over a link within the window, in either direction, are a series. The nearby links
+/// carry it, and a distant one then pauses after each push, so that the next covers several items.
+const SERIES_LENGTH: usize = 5;
+const SERIES_WINDOW: Duration = Duration::from_secs(900);
+const SERIES_PAUSE_PER_MEMBER: Duration = Duration::from_millis(500);
 /// The longest wait of an item for its blob. One push then offers both, unless the download is slow.
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(2);
 /// While items spread, digests differ although none is lost. A listing waits for their pushes.
@@ -65,6 +70,8 @@ struct PeerSync<Id> {
     is_push_forced: bool,
     is_pushing: bool,
     push_time: Option<Instant>,
+    /// Of the last pushes in either direction, newest first.
+    exchange_times: VecDeque<Instant>,
     /// The items that the peer has, and this box lacks.
     announced_ids: BTreeSet<Id>,
     digest: Option<SetDigest>,
@@ -83,6 +90,7 @@ impl<Id> Default for PeerSync<Id> {
             is_push_forced: false,
             is_pushing: false,
             push_time: None,
+            exchange_times: VecDeque::new(),
             announced_ids: BTreeSet::new(),
             digest: None,
             listed_digests: None,
@@ -104,6 +112,17 @@ impl<Id> PeerSync<Id> {
 
     fn advance_push(&mut self, time: Instant) {
         self.push_deadline = Some(self.push_deadline.map_or(time, |other| other.min(time)));
+    }
+
+    fn record_exchange(&mut self, now: Instant) {
+        self.exchange_times.push_front(now);
+        self.exchange_times.truncate(SERIES_LENGTH);
+    }
+
+    /// Returns the time of the last push, if it belongs to a series.
+    fn get_series_time(&self, now: Instant) -> Option<Instant> {
+        let first_time = *self.exchange_times.get(SERIES_LENGTH - 1)?;
+        (now - first_time < SERIES_WINDOW).then(|| self.exchange_times[0])
     }
 
     fn cancel_empty_push(&mut self) {
@@ -204,6 +223,9 @@ impl<Id: Copy + Ord> SyncMachine<Id> {
                 (DISTANT_PUSH_PERIOD_PER_MEMBER * member_count as u32)
                     .clamp(MIN_DISTANT_PUSH_PERIOD, MAX_DISTANT_PUSH_PERIOD)
             };
+            let series_time = state.get_series_time(now).filter(|_| !link.is_nearby);
+            let pause = SERIES_PAUSE_PER_MEMBER * member_count as u32;
+            let start_time = series_time.map_or(start_time, |time| start_time.max(time + pause));
             state.advance_push(start_time + period.mul_f64(self.rng.random()));
         }
         for state in self.peers.values_mut() {
@@ -236,6 +258,11 @@ impl<Id: Copy + Ord> SyncMachine<Id> {
             state.is_push_forced |= is_notified;
             state.advance_push(now + period.mul_f64(self.rng.random()));
         }
+    }
+
+    /// Notes that `peer` has pushed to this box.
+    pub fn record_push(&mut self, peer: NodeId, now: Instant) {
+        self.get_peer(peer).record_exchange(now);
     }
 
     /// Notes that `peer` has the items `ids`. Those for which `is_missing` holds are fetched.
@@ -337,6 +364,7 @@ impl<Id: Copy + Ord> SyncMachine<Id> {
             state.is_pushing = true;
             state.is_push_forced = false;
             state.push_time = Some(now);
+            state.record_exchange(now);
             state.cancel_empty_push();
             return Some(Transmit::Push { peer, ids });
         }

@@ -11,6 +11,7 @@ use kvmesh_log::{BlobRef, Entry, EntryId};
 use tokio::sync::oneshot;
 
 use super::handle::Log;
+use super::replica::get_time;
 
 /// The pushes that await their acknowledgement.
 pub(super) type PendingPushes = BTreeMap<NodeId, PendingPush>;
@@ -66,6 +67,7 @@ impl Log {
         offer: Offer,
     ) -> Option<Summary> {
         let previous_digest = self.get_digest();
+        self.lock_replica().machine.record_push(peer, get_time());
         let is_single_entry = matches!(&offer, Offer::Entries(entries) if entries.len() == 1);
         let ids = self.receive_offer(peer, summary, offer);
         if self.acknowledge_push(peer, |push| push.summary == *summary) {
