@@ -100,6 +100,7 @@ impl Log {
         platform.spawn(log.clone().run_saver());
         platform.spawn(log.clone().catch_up_as_member());
         platform.spawn(log.clone().retry_unread_segments());
+        platform.spawn(log.clone().retry_unreadable_blobs());
         log
     }
 

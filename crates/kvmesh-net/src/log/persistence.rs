@@ -273,6 +273,32 @@ impl Log {
         }
     }
 
+    /// An unreadable file may be the last copy, and no peer asks for it while it counts as missing.
+    pub(super) async fn retry_unreadable_blobs(self) {
+        let mut changes = self.subscribe();
+        let mut retry_count = 0;
+        loop {
+            let blobs: Vec<_> = {
+                let replica = self.lock_replica();
+                let blobs = replica.blobs.iter();
+                let blobs = blobs.filter(|(_, state)| **state == BlobState::Unreadable);
+                blobs.map(|(blob, _)| *blob).collect()
+            };
+            if blobs.is_empty() {
+                retry_count = 0;
+                _ = changes.changed().await;
+                continue;
+            }
+            sleep(Backoff::SEGMENT_READ.compute_interval(retry_count)).await;
+            retry_count = retry_count.saturating_add(1);
+            for blob in blobs {
+                _ = self
+                    .read_blob_with_priority(&blob, ReadPriority::Background)
+                    .await;
+            }
+        }
+    }
+
     /// A segment may hold the last copy of a confirmed change, so a read error must not hide it.
     pub(super) async fn retry_unread_segments(self) {
         for retry_count in 0.. {

@@ -154,3 +154,24 @@ fn stray_file_with_the_name_of_a_segment_loses_no_entry() {
         });
     }
 }
+
+#[test]
+fn last_copy_of_a_blob_spreads_after_a_failed_read() {
+    run_simulation(async {
+        let cluster = start_cluster(1, 4).await;
+        append_text(&cluster, 3, "house", "first").await;
+        cluster.network.apply_fault(&LinkFault::Partition(vec![3]));
+        // Only a peer's request reads an earlier text.
+        let entry = append_text(&cluster, 3, "house", "second").await;
+        append_text(&cluster, 3, "house", "third").await;
+        let disk = cluster.network.get_disk(3);
+        disk.set_read_fault(BLOB_PREFIX, Some(ReadFault::Error));
+        cluster.network.apply_fault(&LinkFault::Heal);
+        sleep_seconds(120).await;
+        assert!(!has_text(&cluster.meshes[0], &entry));
+        disk.set_read_fault(BLOB_PREFIX, None);
+        cluster
+            .wait_until(0..3, 90, |mesh| has_text(mesh, &entry))
+            .await;
+    });
+}
