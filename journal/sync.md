@@ -34,7 +34,7 @@ Texts are random letters. 0.7.0 had its tree built. A delay runs from the start 
 
 An edit costs a quarter more than over the tree, and its command waits for nine boxes instead of three. The run with 20.6 packets was not traced.
 
-`test-mixed-mesh.sh` upgraded eight real processes of 0.7.0 one at a time, on a loaded machine. All 1,918 prompts got the expected answer. Two took over 2 s, and the slower one 17 s.
+`test-mixed-mesh.sh` upgraded eight real processes of 0.7.0 one at a time, on a loaded machine. In three runs, all of 1,136 to 2,034 prompts got the expected answer. Two of each run took over 2 s, and the slower one 17 to 19 s.
 
 ## What each step gained
 
@@ -50,12 +50,16 @@ An edit costs a quarter more than over the tree, and its command waits for nine 
 - I took the slow burst for a lack of airtime, and a larger window did not help. 95 % of the texts had arrived after 30 s. The tail ended once a nearby holder could displace a distant request that was waiting for its permit.
 - With a quorum, that burst failed altogether: each of 20 commands read, polled and sent its text to each of 15 members. Concurrent merges now share their requests, one poll covers all entries, and members take texts from their neighbors.
   That gave 426 packets per box. Offering the blobs of 1.5 s in one push gave 381.
+- 30 texts a minute apart took 288 to 308 packets per box on different builds, against a budget of 300. A distant link now pauses after five pushes, which gave 270. The table of 600 boxes predates that.
 
 ## What else failed
 
 - A request was charged for a whole window, so a joining box waited 0.5 s for each text of 30 bytes on a loaded machine.
 - Five parallel downloads at 100 kbit/s timed out behind each other, and two requests got a 503. Any arriving chunk now extends the others' timeouts.
 - At 90 % loss, a join stopped repeating its packets once the member list was complete, before it had the texts.
+- After one failed read, a box reported a blob as missing and never read it again, although it could be the last copy. It now retries.
+- A stray file with the highest index made each save delete the segment that it had just written. The records' storage had the same fault.
+- A starting box of up to 25 asked six members for revocations, because three that had missed one could draw only each other. Among 22 boxes on 0.5 Mbps, catalogs then took over 60 s instead of 24 s. Only meshes of up to nine ask six now.
 - Segments first had a plain checksum. An imported entry has no signature, so a box that was moved to another building would have loaded its old templates there.
 
 ## Not done
