@@ -300,14 +300,21 @@ impl ChangeLog {
             .map(|node| cluster.settings().derive_node_key(node).public_key())
             .collect();
         let lost_disk_count = self.count_restorations(change.signing_time..=Instant::now());
+        // A revocation is also confirmed by the members that it leaves, however few.
+        let revoked_id = match change.subject {
+            Subject::Revocation(node) => {
+                Some(cluster.settings().derive_node_key(node).public_key())
+            }
+            _ => None,
+        };
         let has_write_quorum = |set: &QuorumSet| {
             let holders = set.members.iter().filter(|id| holder_ids.contains(id));
-            holders.count() + lost_disk_count >= compute_write_size(set.members.len())
+            let other_members = set.members.iter().filter(|id| Some(**id) != revoked_id);
+            let required_count = compute_write_size(set.members.len()).min(other_members.count());
+            holders.count() + lost_disk_count >= required_count
         };
-        // A revocation is also confirmed by the members that it leaves, however few.
-        let needs_quorum = !sets.is_empty() && change.record.is_empty();
         let is_durable = holder_ids.len() + lost_disk_count >= REPLICA_COUNT
-            && (!needs_quorum || sets.iter().any(has_write_quorum));
+            && (sets.is_empty() || sets.iter().any(has_write_quorum));
         findings.check("confirmed_change", is_durable, || {
             format!(
                 "{:?} was confirmed by node {} while {} disks had it; expected {REPLICA_COUNT} and a write quorum",
