@@ -30,7 +30,17 @@ A box reads [the fixed quorum](quorum.md) itself. docs/guarantees.md has the rul
 
 So a read that a request waits for asks all members at once, and is not paced. One without a request is paced, asks the nearest ten first, and begins at a random time within one second per member. A mesh thus starts about one such read a second.
 
-Under `hwmp`, that prototype decided nothing. The channel collapsed with every schedule, and also without any read: 45,000 floods in 120 s, against 44,700 to 48,300 with reads.
+Under `hwmp`, that prototype decided nothing. The channel collapsed with every schedule, and also without any read: 45,000 floods in 120 s, against 44,700 to 48,300 with reads ([H44](bugs/H44-staggered-boot-under-hwmp.md)).
+The finished read was measured again, on seeds 2 to 4. The figures are of the runs that did not collapse:
+
+| First attempts under `hwmp` | Wait: p50 / p90 (s) | Collapsed |
+| --- | --- | --- |
+| At once, as shipped | 0.3 / 22 to 26 | 1 of 3 |
+| After one fast response of a direct peer | 0.3 / 16 to 19 | 1 of 3 |
+| Paced | 1.1 / 15 to 21 | 0 of 3 |
+
+The wait is that for the boxes' own path discoveries, under every schedule. Whole nodes in `kvmesh-lab simulate --routing hwmp` had a TTFT of 1.8 / 38 / 51 s (p50 / p90 / max, one run).
+Retries have since become paced, because of [P115](bugs/P115-simultaneous-quorum-reads.md). All figures in this entry precede that.
 A radio discovers one path a second, so a read can need 8 s. That is why a read lasts at least 10 s, and why the fallback asks only the eight nearest neighbors, which need no discovery.
 
 ## What went wrong
@@ -62,7 +72,15 @@ Three scripts of 0.7.0 confirm an edit without a write quorum, which a command n
 
 ## Results
 
-Real processes with the stand-in engine and a cached template, whose TTFT is 0.4 s without a wait. One run each, on a loaded machine. No request was refused or wrong.
+Real processes with the stand-in engine and a cached template, whose TTFT is 0.4 s without a wait. The 32-core machine had a load of 34 to 108. No request was refused or wrong.
+
+| Scenario, 600 boxes on one channel of 4 Mbps | Runs | Requests | TTFT p50 / p90 / max (s) | 0.7.0 |
+| --- | --- | --- | --- | --- |
+| Power cut, boots within 30 s, 3 stay off | 4 | 505 | 0.46 / 0.49 / 17.7 | 18.6 / 54.9 / 60.5 |
+| The same, 120 stay off | 3 | 416 | 0.46 / 0.51 / 23.7 | Not measured |
+| One box restarts | 1 | 24 | 0.53 / 1.47 / 1.47 | 2.0 / 4.4 / 4.9 |
+
+The slow requests after a restart had the cause `template`, and not `sync`. The following scenarios ran once each.
 
 | Scenario, 40 boxes | Requests | TTFT p50 / p90 / max (s) | 0.7.0 |
 | --- | --- | --- | --- |

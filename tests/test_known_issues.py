@@ -23,6 +23,7 @@ RUST_TESTS = {
     "P6": "known_issue_full_default_cache_on_a_slow_card_is_advertised_within_60_s_of_a_power_cut",
     "P7": "known_issue_mass_restart_stays_within_the_packet_budget",
     "P102": "known_issue_transfer_fills_a_fast_link_that_reorders_packets",
+    "P115": "known_issue_requests_to_all_boxes_of_a_building_after_a_power_cut_get_the_new_text",
     "P110": "known_issue_interrupted_publication_ends_a_staging_only_together_with_its_text",
     "P92": "known_issue_commands_interrupt_an_unread_answer_that_exceeds_a_snapshot",
     "P53": "known_issue_first_delta_leaves_a_box_that_begins_to_lose_90_percent_in_a_large_mesh",
