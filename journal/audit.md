@@ -681,7 +681,7 @@ The objection to `689a70a` is settled: the check now counts only blocks under re
 
 ### Changes to tests and checkers for the log and its quorum
 
-A model that wrote none of them reviewed the changes to existing tests and checkers from `7d04cb7` to `c930b3f6`. It read the diffs, and compared the
+A model that wrote none of them reviewed the changes to existing tests and checkers from `7d04cb7` to `88e9515c`. It read the diffs, and compared the
 names of the tests at both ends. Only five promises of the records may change:
 
 1. A change without a write quorum is saved, but not confirmed.
@@ -696,6 +696,7 @@ names of the tests at both ends. Only five promises of the records may change:
 | --- | --- | --- |
 | `26172b4e` | A restarted box that said "not current" could insert a replaced text at once, without any link fault. A product that never read the quorum would have passed for a minute after each start | Such a box must have the edit, whatever it says, unless a link fault has separated it since the confirmation. The rest of the commit is stricter |
 | `e93b137c` | After seed 27 failed, the fuzzer accepted the text in effect of one change beside the staged text of another, in every history | Only after an unconfirmed change, which is the case that the commit describes |
+| `28d1af77` | The fuzzer required only three disks of a revocation or closure, although promise 1 covers them | Also a write quorum, or all other quorum members |
 | `e3aeb6c0` | The edit before a revocation beside a slow group was only appended, and got a head start of 2 s | It is confirmed again, without the delay |
 | `5f06a9a6` | Five concurrent requests on a slow link became sequential | Concurrent again |
 | `ff8a9aff` | The limit of 17 segments was doubled, which the message omits | 17 again |
@@ -705,10 +706,12 @@ names of the tests at both ends. Only five promises of the records may change:
 
 | Commit | Objection |
 | --- | --- |
-| `28d1af77` | The fuzzer requires only three disks of a revocation or closure, never a write quorum. During a reconfiguration it accepts a write quorum of either set, where the product promises both. Only `quorum_sets.rs` and the model checker test those rules. Otherwise the commit is stricter |
-| `e93b137c` | The behavior behind it stays: an unconfirmed publication can take half effect, ending a confirmed staging without replacing the text. 0.7.0 had one record for both |
+| `28d1af77` | During a reconfiguration the fuzzer accepts a write quorum of either set, where the product promises both. Only `quorum_sets.rs` and the model checker test that rule. Otherwise the commit is stricter |
+| `e93b137c` | The behavior behind it stays: an unconfirmed publication can take half effect, ending a confirmed staging without replacing the text. 0.7.0 had one record for both. It is now listed as P110 |
 | `a6cd35be` | `backup_of_a_blank_disk_undoes_no_withdrawal_that_was_unreachable` lost its assertion that the withdrawn name stays unlisted during the partition, and checks only the state after it. Pending names are deleted, but none of the five promises names this, and the message omits it |
 | `d1cd17b7` | `repeated_pauses_do_not_prolong_a_request` lost its lower limit, so it also passes if no pause is noticed. In the test of stalled neighbors, the holders may now find the box by themselves |
+| `b298f5ae` | A fault test that passed in 0.7.0 is now an ignored expected failure (P115): after a power cut, most of 600 simultaneous requests wait 60 s instead of under 30 s. Its scenario and limit are unchanged, and the bug is listed. It is a regression that none of the five promises allows |
+| `50183df5` | After it failed, the upgrade's count of idle packets is repeated until one window passes. The limit per window stays, but traffic that recurs in some windows only now passes |
 | `32d9c09e` | Two cases of the link estimate that passed in 0.7.0 are now an expected failure (P102). Their limit is unchanged and the bug is listed, but why the estimate changed is untraced |
 | `c930b3f6` | After P81's test failed, its limit of 2 s was dropped for every box that ends up with the edit. The design allows a wait for the text, but the test can no longer tell that from a slow read. Filling the set in the other test follows promise 1 |
 | `3165605d` | W25 and S27 leave the list of known issues although neither is fixed. Their expected failures remain, and the threat model has them |
@@ -726,6 +729,8 @@ names of the tests at both ends. Only five promises of the records may change:
 | `518b4b54` | The count of gossip begins after 300 s instead of 120 s | Equal | It had charged each box's first quorum read to the records. The test injects no fault, and its limits stay |
 | `2953d747` | The lab's prompts select templates, and the checks of starvation exclude the wait for one | Stricter | No earlier prompt could wait, and `26172b4e` shortens the exclusion |
 | `7c690e69`, `808eafd9`, `d46144ad` | More required checks, a list of kept names applies at once, and a naming on each fixture | Stricter | The second had asserted a wrong answer |
+| `9c2520c3` | The probes of a new set report boxes whose cards fail | Equal | The product now avoids such boxes, so the test could not reach its scenario. Faults and assertions stay |
+| `9e568433`, `6148da3a` | The schema audit fails on a missing key or a wrong constant. The grammar's fuzzer lets the quotes around a number be omitted | Stricter; weaker | The number must be equal. The fuzzer does not check that the schema asked for one |
 | `c1b4a0c3`, `ecb348ee`, `fbb5ad98` | The mocks of 0.4.0 and 0.6.0 leave | Weaker | Promise 5 |
 | `ef6b1bde`, `6839db76` | Four guard files of the new fixture are exempt from the corruption check | Equal | No earlier fixture's file is exempt by them, and nothing reads their content |
 | `81cd2a33`, `f756f0f1`, `7399ff1b` | Tests that relied on W74, W75 or a refused port | Equal | They asserted the bugs |
