@@ -14,8 +14,8 @@ use ureq::unversioned::resolver::DefaultResolver;
 use ureq::unversioned::transport::{Connector, TcpConnector};
 use ureq::{Agent, Body};
 
-use crate::cli::ConfigOptions;
 use crate::config::DEFAULT_HTTP_PORT;
+use crate::config_options::ConfigOptions;
 use crate::data_directory::{DirectoryLock, Endpoint};
 use crate::status::local::{LocalStatus, STATUS_PATH};
 use crate::terminal::sanitize_text;

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use kvmesh_core::digest::Fingerprint;
+use kvmesh_core::digest::{Digest, Fingerprint};
 use kvmesh_core::key::Scope;
 use kvmesh_platform::os::overwrite_file;
 use kvmesh_store::format::FileName;
@@ -127,6 +127,11 @@ impl ModelFile {
                 .then(|| crate::model::count_model_bytes(path))?,
         })
     }
+}
+
+/// A link stays in a browser's history, so it must not contain `owner_token` itself.
+pub fn derive_link_token(owner_token: &str) -> String {
+    hex::encode(Digest::compute(format!("kvmesh dashboard link {owner_token}").as_bytes()).0)
 }
 
 impl Endpoint {

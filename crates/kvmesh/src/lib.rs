@@ -1,5 +1,6 @@
 //! The box's program: command line, configuration, HTTP APIs and dashboard.
 
+mod admin_messages;
 pub mod answer;
 mod api;
 mod cli;
@@ -7,6 +8,7 @@ mod client;
 mod clock;
 mod commands;
 pub mod config;
+mod config_options;
 pub mod data_directory;
 mod home_directory;
 mod http_server;
@@ -14,6 +16,7 @@ mod http_socket;
 mod label;
 mod model;
 pub mod operator;
+mod secret_file;
 mod serve;
 mod service_access;
 mod shared_texts;

@@ -26,8 +26,8 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::api;
-use crate::cli::ConfigOptions;
 use crate::config::{Config, StateFormat, parse_join_address};
+use crate::config_options::ConfigOptions;
 use crate::data_directory::{DirectoryLock, Endpoint, ModelFile, OPERATOR_PATH};
 use crate::http_server::{HttpServer, serve_connections};
 use crate::model::integrity::verify_model_files;

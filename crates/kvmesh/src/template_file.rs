@@ -8,7 +8,7 @@ use kvmesh_net::mesh::MAX_TEMPLATE_BYTES;
 
 use crate::config::Config;
 use crate::data_directory::Endpoint;
-use crate::operator::SECRET_HEADERS;
+use crate::secret_file::SECRET_HEADERS;
 use crate::text_file::read_text_file;
 
 pub fn read_template_file(path: &Path) -> anyhow::Result<String> {

@@ -6,7 +6,7 @@ use anyhow::Context;
 use clap::Args;
 use serde_json::json;
 
-use crate::api::{BUILDING_PATH, GRANT_PATH};
+use crate::admin_messages::{BUILDING_PATH, GRANT_PATH};
 use crate::client::{Client, ClientOptions};
 use crate::operator::{KeyOptions, check_operator};
 use crate::status::building::BuildingStatus;

@@ -11,10 +11,10 @@ use axum::response::{IntoResponse, Response};
 use kvmesh_core::digest::Digest;
 use kvmesh_net::mesh::Mesh;
 
-use super::management::{BUILDING_PATH, GRANT_PATH};
 use super::{ApiError, dashboard};
-use crate::commands::dashboard::derive_link_token;
+use crate::admin_messages::{BUILDING_PATH, GRANT_PATH};
 use crate::config::HttpConfig;
+use crate::data_directory::derive_link_token;
 use crate::status::grant::Grant;
 use crate::web_names::{parse_host, parse_origin};
 

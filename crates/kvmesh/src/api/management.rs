@@ -13,14 +13,12 @@ use serde_json::{Value, json};
 use super::access::Caller;
 use super::body::JsonBody;
 use super::{ApiError, Server};
+use crate::admin_messages::{BUILDING_PATH, GRANT_PATH};
 use crate::shared_texts::{SHARED_TEXTS_PATH, SharedTextChange, TextsByName};
 use crate::status::building::{BoxFilter, BuildingStatus};
 use crate::status::grant::PollGrant;
 use crate::status::local::{LocalStatus, STATUS_PATH};
 use crate::status::probe::ProbeResult;
-
-pub const BUILDING_PATH: &str = "/admin/building";
-pub const GRANT_PATH: &str = "/admin/grant";
 
 pub fn create_router() -> Router<Arc<Server>> {
     Router::new()

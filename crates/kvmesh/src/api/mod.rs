@@ -46,7 +46,6 @@ use crate::status::{Poller, Reporter, answer_status_requests};
 use access::AccessPolicy;
 use admission::Admission;
 use error::ApiError;
-pub(crate) use management::{BUILDING_PATH, GRANT_PATH};
 pub use shutdown::Shutdown;
 pub(crate) use tls::{create_plain_refusal_router, create_tls_router};
 

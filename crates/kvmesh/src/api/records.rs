@@ -14,10 +14,8 @@ use kvmesh_net::operator::ChangeTarget;
 use super::body::JsonBody;
 use super::json_limits::check_count;
 use super::{ApiError, Server};
+use crate::admin_messages::{COMMAND_PATH, CommandMessage, PREVIEW_PATH, Preview, PreviewRequest};
 use crate::model::check_context;
-use crate::operator::messages::{
-    COMMAND_PATH, CommandMessage, PREVIEW_PATH, Preview, PreviewRequest,
-};
 
 /// Room for the chat format, a short question and a short answer.
 const MIN_CHAT_TOKENS: usize = 32;

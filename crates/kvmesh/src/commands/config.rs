@@ -9,8 +9,8 @@ use clap::Subcommand;
 use serde_json::json;
 use toml_edit::{DocumentMut, Item, Value};
 
-use crate::cli::ConfigOptions;
 use crate::config::{Config, DEFAULT_CONFIG_PATH, MAX_CONFIG_BYTES};
+use crate::config_options::ConfigOptions;
 use crate::home_directory::expand_home_directory;
 use crate::service_access::check_model_access;
 use crate::terminal::Output;

@@ -1,17 +1,12 @@
 //! `kvmesh dashboard`: prints a link that signs the browser in.
 
-use kvmesh_core::digest::Digest;
 use serde_json::json;
 
+use crate::data_directory::derive_link_token;
 use crate::status::grant::GRANT_LIFETIME;
 use crate::terminal::Output;
 use crate::tls::{CERTIFICATE_PATH, CertificateInfo};
 use crate::viewer::ViewerOptions;
-
-/// A link stays in a browser's history, so it must not contain `owner_token` itself.
-pub fn derive_link_token(owner_token: &str) -> String {
-    hex::encode(Digest::compute(format!("kvmesh dashboard link {owner_token}").as_bytes()).0)
-}
 
 pub fn print_link(options: &ViewerOptions, output: Output) -> anyhow::Result<()> {
     let (client, has_grant) = options.connect()?;

@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use clap::Args;
 
-use crate::cli::ConfigOptions;
+use crate::config_options::ConfigOptions;
 use crate::data_directory::{
     DirectoryLock, FORMER_NAMES_DIRECTORY, STATE_DIRECTORY, erase_directories,
 };

@@ -14,7 +14,7 @@ use kvmesh_platform::{Disk, commit_file, read_optional_file};
 use serde_json::json;
 
 use super::invitation::InvitationFile;
-use crate::cli::ConfigOptions;
+use crate::config_options::ConfigOptions;
 use crate::data_directory::{
     DirectoryLock, FORMER_NAMES_DIRECTORY, OPERATOR_PATH, STATE_DIRECTORY, erase_directories,
 };

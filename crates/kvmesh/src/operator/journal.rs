@@ -14,7 +14,7 @@ use kvmesh_net::mesh::{KnownMembers, MeshView, SignedChange};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::secret_file::{KEY_HEADER, read_secret_file};
+use crate::secret_file::{KEY_HEADER, read_secret_file};
 use crate::text_file::{read_text_file, replace_text_file};
 
 const MAX_FILE_BYTES: u64 = 16 << 20;

@@ -9,8 +9,8 @@ use kvmesh_net::mesh::Operator;
 use serde_json::json;
 
 use super::journal::{Journal, warn_if_unsaved};
-use super::secret_file::{KEY_HEADER, read_secret_file, write_secret_file};
 use crate::data_directory::sync_ancestors;
+use crate::secret_file::{KEY_HEADER, read_secret_file, write_secret_file};
 use crate::terminal::Output;
 
 #[derive(Args, Clone)]

@@ -6,14 +6,12 @@ mod journal;
 mod kept_names;
 mod key_file;
 mod membership;
-pub(crate) mod messages;
 mod progress;
 mod publication;
 mod quorum;
 mod relabel;
 mod replica;
 mod requests;
-mod secret_file;
 mod session;
 mod template;
 mod template_edit;
@@ -23,14 +21,13 @@ mod template_view;
 
 use clap::Subcommand;
 
+pub use crate::secret_file::read_secret_file;
 use crate::terminal::Output;
 use crate::viewer::ViewerOptions;
 pub use enrolment::{check_image_files, enrol_from_image, load_join_addresses};
 pub use key_file::KeyOptions;
 pub use key_file::write_key_file;
 pub use publication::{apply_change, publish_template};
-pub(crate) use secret_file::SECRET_HEADERS;
-pub use secret_file::read_secret_file;
 pub(crate) use session::check_operator;
 
 #[derive(Subcommand)]

@@ -1,6 +1,6 @@
 //! Tells the operator which boxes a change is waiting for.
 
-use crate::api::BUILDING_PATH;
+use crate::admin_messages::BUILDING_PATH;
 use crate::status::ProblemKind;
 use crate::status::building::BuildingStatus;
 use crate::terminal::{run_with_progress_details, sanitize_text};

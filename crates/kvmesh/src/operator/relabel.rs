@@ -10,7 +10,7 @@ use kvmesh_platform::os::OsDisk;
 use serde_json::json;
 
 use super::invitation::InvitationFile;
-use crate::cli::ConfigOptions;
+use crate::config_options::ConfigOptions;
 use crate::data_directory::DirectoryLock;
 use crate::label::parse_label;
 use crate::terminal::Output;

@@ -6,7 +6,7 @@ use kvmesh_core::codec::{decode, encode};
 use kvmesh_log::BlobRef;
 use kvmesh_net::operator::{self, ChangeError, ChangeTarget, Request, Response, Snapshot};
 
-use super::messages::{COMMAND_PATH, CommandMessage};
+use crate::admin_messages::{COMMAND_PATH, CommandMessage};
 use crate::client::Client;
 use crate::terminal::sanitize_text;
 

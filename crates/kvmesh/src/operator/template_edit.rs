@@ -15,11 +15,11 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::journal::{UnconfirmedEdit, warn_if_unsaved};
-use super::messages::Preview;
 use super::session::{ChangeOptions, OperatorSession};
 use super::template_plan::Action;
 use super::template_preview::{format_diff, preview_adoption, preview_cost};
 use super::template_view::{TemplateSource, TemplateView};
+use crate::admin_messages::Preview;
 use crate::clock::get_unix_time_ms;
 use crate::commands::naming;
 use crate::status::building::TemplateAdoption;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::Context;
 use similar::{ChangeTag, TextDiff};
 
-use super::messages::{PREVIEW_PATH, Preview, PreviewRequest};
+use crate::admin_messages::{PREVIEW_PATH, Preview, PreviewRequest};
 use crate::client::Client;
 use crate::status::building::TemplateAdoption;
 use crate::terminal::sanitize_line;

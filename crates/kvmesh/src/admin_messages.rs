@@ -1,7 +1,9 @@
-//! The JSON bodies that operator commands exchange with a box.
+//! The paths and JSON bodies that operator commands share with a box.
 
 use serde::{Deserialize, Serialize};
 
+pub const BUILDING_PATH: &str = "/admin/building";
+pub const GRANT_PATH: &str = "/admin/grant";
 pub const COMMAND_PATH: &str = "/admin/mesh/command";
 pub const PREVIEW_PATH: &str = "/admin/mesh/preview";
 
