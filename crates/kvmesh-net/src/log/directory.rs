@@ -17,6 +17,9 @@ pub(crate) trait MemberDirectory: Send + Sync {
     /// Whether this box lists no other member only because it has not reached a join address.
     fn has_yet_to_join(&self) -> bool;
 
+    /// Whether this box started without other members, and no join address has responded since.
+    fn is_join_pending(&self) -> bool;
+
     /// The reachable neighbors, nearest first.
     fn list_nearby_peers(&self) -> Vec<NodeId>;
 

@@ -117,6 +117,10 @@ impl MemberDirectory for Mutex<State> {
         self.lock().records.is_revoked(id)
     }
 
+    fn is_join_pending(&self) -> bool {
+        self.lock().reconciler.gate.is_join_pending
+    }
+
     fn has_yet_to_join(&self) -> bool {
         let state = self.lock();
         state.reconciler.gate.has_yet_to_join(&state.records)

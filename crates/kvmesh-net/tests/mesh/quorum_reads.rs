@@ -309,3 +309,21 @@ fn unknown_name_is_not_denied_by_a_box_that_has_yet_to_notice_its_outage() {
         assert!(mesh.currency().is_current(), "the outage was noticed");
     });
 }
+
+#[test]
+fn box_that_has_never_joined_confirms_no_revocation_alone() {
+    run_simulation(async {
+        let mut cluster = start_idle_cluster(1, 4).await;
+        cluster.network.apply_fault(&LinkFault::Partition(vec![4]));
+        cluster.start_box(4).await;
+        let change = cluster.operator.sign_revocation(cluster.get_id(3)).unwrap();
+        for _ in 0..2 {
+            assert!(
+                cluster.meshes[4]
+                    .submit_change(&change.encoded)
+                    .await
+                    .is_err()
+            );
+        }
+    });
+}

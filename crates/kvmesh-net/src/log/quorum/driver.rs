@@ -182,8 +182,11 @@ impl Log {
                 .is_ok()
         };
         let box_count = members.len() - excluded_ids.iter().filter(is_listed).count();
+        // A command's revocation makes a new box look like the last of its mesh, which has a log.
+        let has_yet_to_join = directory.has_yet_to_join()
+            || (directory.is_join_pending() && self.read(|register| register.is_empty()));
         Membership {
-            box_count: box_count.max(1 + usize::from(directory.has_yet_to_join())),
+            box_count: box_count.max(1 + usize::from(has_yet_to_join)),
             revoked_ids,
         }
     }
