@@ -85,7 +85,7 @@ fn box_that_reaches_only_one_distant_member_marks_a_replaced_text() {
 }
 
 #[test]
-fn request_gets_the_edit_that_only_one_distant_quorum_member_can_deliver() {
+fn request_fetches_the_edit_that_only_one_distant_quorum_member_can_deliver() {
     for box_count in [100, 200] {
         run_simulation(async {
             let cluster = start_cluster(box_count).await;
@@ -95,10 +95,10 @@ fn request_gets_the_edit_that_only_one_distant_quorum_member_can_deliver() {
                     request_model(&cluster.meshes[index], "house").await,
                     Response::NotCurrent
                 );
-                assert!(
-                    has_template_text(&cluster.meshes[index], "new"),
-                    "box {index} has a replaced text"
-                );
+                // Lost packets can outlast the request's wait, but its read continues.
+                cluster
+                    .wait_until([index], 8, |mesh| has_template_text(mesh, "new"))
+                    .await;
             }
         });
     }
