@@ -18,6 +18,6 @@ With 1.25 requests a second and starts over 30 s, the median does not wait.
 | That backoff, and only the nearest ten members for 10 s | 26 / 38 |
 | Permits of `Priority::DistantExpedited` | 60 / 60. The reads starve |
 
-The backoff ends the overload, and is the likely fix. It was not kept, because three other tests of the mesh failed with it, among them the wait for a late uplink, and it still misses 30 s.
+The backoff ends the overload, and is the likely fix. It was not kept, because `boxes_that_start_behind_a_late_uplink_wait_for_it` failed with it, and it still misses 30 s.
 
 **Test.** `known_issue_requests_to_all_boxes_of_a_building_after_a_power_cut_get_the_new_text`.
