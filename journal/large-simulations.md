@@ -33,7 +33,9 @@ The run has 34 million packets. [Earlier profiles](simulator.md) were flat, so o
 | A fixed thread for each zone | Kept. On an idle 32 vCPU VM, the formation sends 112,000 to 122,000 packets/s, against 17,000 to 22,000 on one thread |
 | A snapshot after the history | Not built: it would go stale with every change of the product |
 
-**The memory goal is met, and the time goal is not yet shown.** On that idle VM, a run was stopped unfinished after 880 s and 56 minutes of CPU time.
+**The memory goal is met. The time goal is probably met on an idle machine, but no complete run shows it.** On that idle VM, two runs were stopped at a limit of 15 minutes.
+The second, with the log, had 35 GB and 53 minutes of CPU time. Its history took about 10 minutes, its last progress line was at 768 s, near the end of the peak, and it was in the checks or reports at 885 s.
+With the loaded machine's 5.5 minutes for those, it would have taken about 18 minutes.
 
 Of the 49 minutes, the exact period took 5, and the checks, reports and freeing of memory 5.5. Both use one thread, and the latter was not profiled.
 

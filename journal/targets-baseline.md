@@ -8,12 +8,12 @@ All runs are simulations with `bench/profiles/smollm2-135m.json` and seeds from 
 
 ## 0.7.0
 
-This is the product of 0.7.0 with the lab of e60d3db6. `large-site` ran with [parallel, separate zones](large-simulations.md). No run had a violation.
+This is the product of 0.7.0 with the lab of e60d3db6. `large-site` ran with [parallel, separate zones](large-simulations.md). No run of this table had a violation.
 
 | Workload | p99 excess | Of each seed | TTFT p50 / p95 / p99 | Domain | Worst five minutes | Maximum |
 | --- | --- | --- | --- | --- | --- | --- |
 | `default-cache` | 5.3 | 5.1, 5.1, 5.7 | 1.0 / 4.3 / 6.8 | 1.5 to 2.3 | 8.3 to 12.2 | 269 |
-| `large-mesh` | 10.4 | 11.0, 9.4 | 0.9 / 7.6 / 11.1 | 0.6 to 1.1 | 18.5 to 22.3 | 523 |
+| `large-mesh` | 10.4 | 11.0, 9.4, 10.4 | 1.0 / 7.5 / 11.1 | 0.6 to 1.1 | 16.8 to 22.3 | 523 |
 | `large-site` | 4.7 | 4.7 | 1.0 / 2.8 / 5.7 | 3.3 | 10.6 | 2,183 in ten zones |
 | `faults-default-cache` | 8.6 | 8.6, 9.3, 8.0 | 1.0 / 5.5 / 18.0 | 3.0 to 3.7 | 7.9 to 11.9 | 452 |
 | `day-of-edits` | 8.4 | 8.4 | 0.9 / 4.7 / 10.9 | 0.6 | 10.4 | 252 |
@@ -29,10 +29,26 @@ The table gives control airtime by message type in the measured period, in ms/s 
 | Workload | Texts | Records | Summaries | Rendezvous | Neighbors | Other |
 | --- | --- | --- | --- | --- | --- | --- |
 | `default-cache` | 76 | 50 | 32 | 9 | 1 | 3 |
-| `large-mesh` | 8 | 68 | 19 | 18 | 2 | 1 |
+| `large-mesh` | 6 | 74 | 19 | 18 | 2 | 1 |
 | `faults-default-cache` | 37 | 158 | 73 | 11 | 44 | 11 |
 | `power-cut` | 16 | 205 | 184 | 10 | 81 | 35 |
 
 `large-mesh` has little control traffic at its peak only because its packet budget has stopped the copies.
 
 granite-4.0-350m has no profile yet, so its row is missing.
+
+## With the log
+
+These are single runs of seed 101 on b06717c9, before the log's later fixes. The other workloads were not run with the log.
+
+| Case | 0.7.0 | With the log |
+| --- | --- | --- |
+| `faults-default-cache`: p99 excess | 8.6 | 7.0 |
+| The same: domain; worst five minutes | 3.0; 11.3 | 3.2; 7.8 |
+| The same: violations | None | None |
+| `power-cut` with `--routing hwmp`: TTFT p50 / p90 in the two minutes after the power returns | 23.2 / no answer | 2.5 / 43.8 |
+| The same: path floods/s; control packets/s | 56; 1,792 | 52; 1,693 |
+| The same: violations | 49 `unanswered`, 2 `slow_fallback`, 4,337 `catalog_delay` | 5,991 `catalog_delay` |
+
+**With 802.11s, the mesh does not recover from this power cut within the run's eight minutes.** With the log, every prompt gets a right answer, but all 339 that select a template after the cut state that it is not current.
+Their median TTFT is 40 s in the first minute, and 1.8 s from then on. Path floods probably fill the channel, and the retries keep them going; that was not traced, and it has no test.

@@ -17,7 +17,8 @@ The edits of one name run one after another, so the lab knows each version's tex
 it had been published, its node has not had time or cause to get a later one, and a running node never goes back. The checks of starvation and fallbacks exclude the wait for a template only after a fault of that node or an edit.
 The fuzzer's prompts still send texts, because its edits may fail, be rolled back or come from restored disks. It checks the changes themselves.
 
-**Effect** on 0.7.0, with the profile. The p99 excess of `default-cache` on seed 101 barely moves, from 5.0 to 5.1 s. After a power cut, prompts that select a template have a TTFT p50 / p90 of [9.6 / 55.1 s](../targets-baseline.md).
+**Effect** on 0.7.0, with the profile. The p99 excess of `default-cache` on seed 101 barely moves, from 5.0 to 5.1 s. That of `power-cut` rises from 6.4 to 57.0 s.
+Over three seeds, in the two minutes after the power returns, prompts that select a template have a TTFT p50 / p90 of [9.6 / 55.1 s](../targets-baseline.md).
 Real processes had shown 18.6 / 54.9 s, with other arrivals.
 
 **Tests.** `prompts_select_confirmed_templates_and_are_compared_with_the_stated_version` has an edit and a partition, after which one node rightly answers with the replaced text. `checker/tests/templates.rs` injects each violation.
