@@ -77,6 +77,6 @@ def test_readme_lists_exactly_the_known_issues() -> None:
     section = (REPOSITORY / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
     assert sorted(re.findall(r"^\| ([A-Z]\d+) ", section, re.MULTILINE)) == sorted(CASES | RUST_TESTS)
     assert all((CASE_DIRECTORY / name).is_file() for name in CASES.values())
-    source = "".join(path.read_text() for path in REPOSITORY.glob("crates/*/tests/**/*.rs"))
+    source = "".join(path.read_text() for path in REPOSITORY.glob("crates/**/*.rs"))
     for name in RUST_TESTS.values():
         assert re.search(rf"#\[should_panic.*\]\nfn {name}\(", source), name
