@@ -109,15 +109,15 @@ impl Mesh {
     }
 
     /// Until it has the closures, a box sends no summary, and in the queue of `pull` they could take
-    /// minutes. So one peer at a time delivers them urgently. If it stalls, the next that responds does.
+    /// minutes. So one peer at a time delivers them urgently. If it stalls, the next that has responded does.
     async fn download_first_closures(
         &self,
         peer: NodeId,
         announcements: &[Announcement],
     ) -> Option<()> {
-        (!self.lock_state().reconciler.gate.has_synced_peer()).then_some(())?;
         let lock = self.lock_state().pull_queue.closure_lock.clone();
-        let _guard = lock.try_lock().ok()?;
+        let _guard = lock.lock().await;
+        (!self.lock_state().reconciler.gate.has_synced_peer()).then_some(())?;
         for item in announcements {
             if item.size_bytes as usize > MAX_CHUNK_BYTES
                 && self.lock_state().needs_record(&item.id)
