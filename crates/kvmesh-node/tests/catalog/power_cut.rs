@@ -14,7 +14,11 @@ use crate::cluster::{Cluster, PROMISED_DELAY_S, create_operator, sleep_seconds};
 const BOX_COUNT: usize = 200;
 
 async fn start_cluster() -> Cluster {
-    let cluster = Cluster::start(LinkConfig::building(BOX_COUNT), 24).await;
+    start_cluster_with(LinkConfig::building(BOX_COUNT)).await
+}
+
+async fn start_cluster_with(config: LinkConfig) -> Cluster {
+    let cluster = Cluster::start(config, 24).await;
     for index in 0..BOX_COUNT {
         cluster.save_blocks(index, 0..1, None).await;
     }
@@ -121,8 +125,22 @@ fn revocation_takes_about_one_path_discovery_per_box() {
 
 #[test]
 fn starting_box_soon_contacts_its_last_running_neighbors() {
+    let config = LinkConfig {
+        loss: 0.0,
+        ..LinkConfig::building(BOX_COUNT)
+    };
+    // The rest of the promised 30 s is for retransmissions.
+    check_last_running_neighbors(config, 18);
+}
+
+#[test]
+fn starting_box_contacts_its_last_running_neighbors_in_time_despite_loss() {
+    check_last_running_neighbors(LinkConfig::building(BOX_COUNT), PROMISED_DELAY_S);
+}
+
+fn check_last_running_neighbors(config: LinkConfig, timeout_s: u64) {
     run_simulation(async {
-        let mut cluster = start_cluster().await;
+        let mut cluster = start_cluster_with(config).await;
         for index in (5..BOX_COUNT).step_by(25) {
             let neighbors = cluster.list_neighbors(index);
             let farthest = neighbors[neighbors.len() - 1];
@@ -132,9 +150,8 @@ fn starting_box_soon_contacts_its_last_running_neighbors() {
             cluster.network.apply_fault(&LinkFault::Partition(side));
             cluster.start_nodes([index]).await;
             let key = cluster.nodes[farthest].store.list_blocks()[0].id.key;
-            // The rest of the promised 30 s is for retransmissions.
-            let delay =
-                (cluster.wait_until(18, || cluster.is_in_catalog(index, farthest, &key))).await;
+            let is_listed = || cluster.is_in_catalog(index, farthest, &key);
+            let delay = cluster.wait_until(timeout_s, is_listed).await;
             println!("box {index} had the summary after {delay:?}");
             cluster.network.apply_fault(&LinkFault::Heal);
         }
