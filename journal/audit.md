@@ -681,7 +681,7 @@ The objection to `689a70a` is settled: the check now counts only blocks under re
 
 ### Changes to tests and checkers for the log and its quorum
 
-A model that wrote none of them reviewed the changes to existing tests and checkers from `7d04cb7` to `88e9515c`. It read the diffs, and compared the
+A model that wrote none of them reviewed the changes to existing tests and checkers from `7d04cb7` to `943444fc`. It read the diffs, and compared the
 names of the tests at both ends. Only five promises of the records may change:
 
 1. A change without a write quorum is saved, but not confirmed.
@@ -711,6 +711,7 @@ names of the tests at both ends. Only five promises of the records may change:
 | `a6cd35be` | `backup_of_a_blank_disk_undoes_no_withdrawal_that_was_unreachable` lost its assertion that the withdrawn name stays unlisted during the partition, and checks only the state after it. Pending names are deleted, but none of the five promises names this, and the message omits it |
 | `d1cd17b7` | `repeated_pauses_do_not_prolong_a_request` lost its lower limit, so it also passes if no pause is noticed. In the test of stalled neighbors, the holders may now find the box by themselves |
 | `b298f5ae` | A fault test that passed in 0.7.0 is now an ignored expected failure (P115): after a power cut, most of 600 simultaneous requests wait 60 s instead of under 30 s. Its scenario and limit are unchanged, and the bug is listed. It is a regression that none of the five promises allows |
+| `943444fc` | A fault test that passed in 0.7.0 failed at 19.75 s of 18 s. Its 2 % loss was then removed, and the case with loss got 30 s. That changes a workload and a limit to make a test pass, outside the five promises. The product's promise of 30 s is still asserted, and the old comment did leave the rest to retransmissions. But that the link lost the request is inferred, not shown, and no run over several seeds compares both releases, so a slower start is not excluded |
 | `50183df5` | After it failed, the upgrade's count of idle packets is repeated until one window passes. The limit per window stays, but traffic that recurs in some windows only now passes |
 | `32d9c09e` | Two cases of the link estimate that passed in 0.7.0 are now an expected failure (P102). Their limit is unchanged and the bug is listed, but why the estimate changed is untraced |
 | `c930b3f6` | After P81's test failed, its limit of 2 s was dropped for every box that ends up with the edit. The design allows a wait for the text, but the test can no longer tell that from a slow read. Filling the set in the other test follows promise 1 |
@@ -731,6 +732,8 @@ names of the tests at both ends. Only five promises of the records may change:
 | `7c690e69`, `808eafd9`, `d46144ad` | More required checks, a list of kept names applies at once, and a naming on each fixture | Stricter | The second had asserted a wrong answer |
 | `9c2520c3` | The probes of a new set report boxes whose cards fail | Equal | The product now avoids such boxes, so the test could not reach its scenario. Faults and assertions stay |
 | `9e568433`, `6148da3a` | The schema audit fails on a missing key or a wrong constant. The grammar's fuzzer lets the quotes around a number be omitted | Stricter; weaker | The number must be equal. The fuzzer does not check that the schema asked for one |
+| `347a8c34` | After it failed, the edit from one distant quorum member may arrive 8 s after the marked response, not with it | Weaker | Promise 2 limits the wait to 2 s. 0.7.0's form of this test required the new text in the response |
+| `4fdb0d1c` | The list of known issues also finds expected failures among the unit tests | Equal | Each must still have `should_panic` |
 | `c1b4a0c3`, `ecb348ee`, `fbb5ad98` | The mocks of 0.4.0 and 0.6.0 leave | Weaker | Promise 5 |
 | `ef6b1bde`, `6839db76` | Four guard files of the new fixture are exempt from the corruption check | Equal | No earlier fixture's file is exempt by them, and nothing reads their content |
 | `81cd2a33`, `f756f0f1`, `7399ff1b` | Tests that relied on W74, W75 or a refused port | Equal | They asserted the bugs |
