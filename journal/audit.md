@@ -817,3 +817,5 @@ A model that had written none of them reviewed c82cfed4, ee3d6f09 and the deleti
 
 The same model found [W85](bugs/W85-quoted-number-replaced.md) and [H47](bugs/H47-unbounded-prefix-check.md), and fixed [W86](bugs/W86-optional-argument-invented.md).
 `fuzz/run` did not link, because it instrumented the build scripts. The target `grammar` then passed 62,605 inputs in 2 minutes.
+
+After the objection to `943444fc`, its original test is back as the expected failure of [P116](bugs/P116-lost-first-request-to-a-distant-neighbor.md).

@@ -138,6 +138,12 @@ fn starting_box_contacts_its_last_running_neighbors_in_time_despite_loss() {
     check_last_running_neighbors(LinkConfig::building(BOX_COUNT), PROMISED_DELAY_S);
 }
 
+#[test]
+#[should_panic(expected = "condition is false after 18 s")]
+fn known_issue_starting_box_soon_contacts_its_last_running_neighbors_despite_loss() {
+    check_last_running_neighbors(LinkConfig::building(BOX_COUNT), 18);
+}
+
 fn check_last_running_neighbors(config: LinkConfig, timeout_s: u64) {
     run_simulation(async {
         let mut cluster = start_cluster_with(config).await;
