@@ -435,3 +435,15 @@ fn known_issue_interrupted_publication_ends_a_staging_only_together_with_its_tex
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "the earlier staging remains")]
+fn known_issue_publication_ends_an_earlier_concurrent_staging() {
+    let staged = create_register([create_staging("a")]);
+    let merged = merge_concurrent_edit(&staged, &Register::default(), create_publication("b"), 10);
+    assert_eq!(
+        get_texts(&merged),
+        [Some("b"), None],
+        "the earlier staging remains"
+    );
+}
