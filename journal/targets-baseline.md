@@ -39,7 +39,7 @@ granite-4.0-350m has no profile yet, so its row is missing.
 
 ## With the log
 
-These are single runs of seed 101 on b06717c9, before the log's later fixes. The other workloads were not run with the log.
+These are single runs of seed 101 on b06717c9, before the log's later fixes.
 
 | Case | 0.7.0 | With the log |
 | --- | --- | --- |
@@ -52,3 +52,7 @@ These are single runs of seed 101 on b06717c9, before the log's later fixes. The
 
 **With 802.11s, the mesh does not recover from this power cut within the run's eight minutes.** With the log, every prompt gets a right answer, but all 339 that select a template after the cut state that it is not current.
 Their median TTFT is 40 s in the first minute, and 1.8 s from then on. Path floods probably fill the channel, and the retries keep them going; that was not traced, and it has no test.
+
+On 9e5adca4, seed 101 of `default-cache` has a p99 excess of 4.7 (0.7.0: 5.1), a domain share of 1.6, and 8.3 in the worst five minutes, without a violation.
+With free routing, `power-cut` (seeds 101, 102, 103) has a TTFT p50 / p90 of 1.3 / 4.6 in the two minutes after the power returns, and 0.7 / 2.0 for the prompts that select a template. No run had a violation.
+The other workloads were not run with the log.
