@@ -153,6 +153,8 @@ pub enum Value {
     NameCheckpoint(Box<NameCheckpoint>),
     /// An open list of kept names. It accompanies a revocation, until [`Self::Entries`] replaces it.
     AllEntries,
+    /// Drops a staged text, but only together with the [`Key::Template`] entry of the same edit.
+    StagingEnd,
 }
 
 /// A quorum set is replaced in two steps.
@@ -175,8 +177,12 @@ impl Value {
     pub fn conflicts_with(&self, other: &Self) -> bool {
         match (self.get_text_ref(), other.get_text_ref()) {
             (Some(text), Some(other_text)) => text != other_text,
-            _ => self != other,
+            _ => self != other && !(self.is_removal() && other.is_removal()),
         }
+    }
+
+    fn is_removal(&self) -> bool {
+        matches!(self, Self::Removed | Self::StagingEnd)
     }
 }
 
@@ -206,6 +212,7 @@ impl EntryBody {
                 trusted_boxes.len()
             }
             (key, Value::Removed) if key.get_name_hash().is_some() => 0,
+            (Key::StagedTemplate(_), Value::StagingEnd) => 0,
             (Key::TemplateNote(_), Value::Note(_)) => 0,
             (Key::NameCheckpoint(_), Value::NameCheckpoint(checkpoint)) => {
                 checkpoint.get_list_length()
@@ -387,7 +394,7 @@ impl Entry {
         let body = &self.body;
         // A naming without a client clock outranks a withdrawal.
         let tie_rank = match self.proof {
-            Proof::Signature(_) => u64::from(body.value != Value::Removed),
+            Proof::Signature(_) => u64::from(!body.value.is_removal()),
             Proof::Imported(_) => body.version,
         };
         let is_signed = !self.is_imported();

@@ -7,7 +7,7 @@ use kvmesh_records::MAX_TEMPLATE_BYTES;
 use serde::{Deserialize, Serialize};
 
 use super::note::Note;
-use super::{TemplateEntries, get_keys, get_trusted_boxes, has_same_text, has_text};
+use super::{TemplateEntries, get_keys, get_trusted_boxes, has_same_text, has_text, is_incomplete_end};
 use crate::blob::{BlobRef, TextBlob};
 use crate::change::Change;
 use crate::entry::{Entry, EntryBody, EntryError, EntryId, Key, NameHash, Value};
@@ -165,13 +165,11 @@ pub fn sign_edit(
             }
         }
     }
-    let has_staging = register
-        .list_heads(&staging_key)
-        .iter()
-        .any(|head| has_text(head));
+    let mut stagings = register.list_heads(&staging_key).iter();
+    let has_staging = stagings.any(|head| has_text(head) || is_incomplete_end(register, head));
     match request.edit {
         TemplateEdit::Publish(_) | TemplateEdit::Remove if has_staging => {
-            bodies.push(create_body(staging_key, Value::Removed));
+            bodies.push(create_body(staging_key, Value::StagingEnd));
         }
         // Any edit resolves a conflict.
         TemplateEdit::Stage(_) | TemplateEdit::Unstage if register.has_conflict(&text_key) => {

@@ -345,6 +345,7 @@ fn list_revisions(register: &Register, name: NameHash) -> Vec<Revision<'_>> {
     let [entries, stagings] = get_keys(name).map(|key| register.list_history(&key));
     let mut separate_stagings = stagings
         .iter()
+        .filter(|staging| staging.body().value != Value::StagingEnd)
         .filter(|staging| !entries.iter().any(|entry| is_same_edit(entry, staging)))
         .peekable();
     let mut edits = Vec::new();

@@ -77,7 +77,15 @@ impl<'a> TemplateEntries<'a> {
     }
 
     fn from_entry(register: &'a Register, name: NameHash, entry: Option<&'a Arc<Entry>>) -> Self {
-        let staging = register.get_effective(&Key::StagedTemplate(name));
+        let key = Key::StagedTemplate(name);
+        let is_complete = |staging: &&Arc<Entry>| !is_incomplete_end(register, staging);
+        let staging = register
+            .get_effective(&key)
+            .and_then(|head| match is_complete(&head) {
+                true => Some(head),
+                false => register.list_history(&key).into_iter().find(is_complete),
+            })
+            .filter(|staging| !entry.is_some_and(|entry| ends_staging(entry, staging)));
         // The end of a staging is no later edit if it only accompanies an edit of the other key.
         let is_separate_edit = |staging: &&Arc<Entry>| {
             let entries = register.list_entries(&Key::Template(name));
@@ -156,6 +164,26 @@ fn has_same_text(left: &Entry, right: &Entry) -> bool {
 
 fn is_same_edit(left: &Entry, right: &Entry) -> bool {
     (left.body().version, left.body().nonce) == (right.body().version, right.body().nonce)
+}
+
+/// Whether `entry` ends a staging on behalf of a publication that `register` lacks.
+fn is_incomplete_end(register: &Register, entry: &Entry) -> bool {
+    let (Key::StagedTemplate(name), Value::StagingEnd) = (entry.body().key, &entry.body().value)
+    else {
+        return false;
+    };
+    let publications = register.list_entries(&Key::Template(name));
+    !publications.iter().any(|other| is_same_edit(other, entry))
+}
+
+/// Whether `publication` is later than the staged text, which it may not have seen. A staging that
+/// has seen it has a higher version, whatever the clocks say.
+fn ends_staging(publication: &Entry, staging: &Entry) -> bool {
+    let (body, staging_body) = (publication.body(), staging.body());
+    has_text(staging)
+        && !is_same_edit(publication, staging)
+        && body.version >= staging_body.version
+        && body.issued_unix_ms > staging_body.issued_unix_ms
 }
 
 fn get_trusted_boxes(entry: &Arc<Entry>) -> &[NodeId] {
