@@ -343,17 +343,7 @@ impl ChangeLog {
                             [template.text, template.staged_text]
                         });
                     let mut blobs = change.entries.iter().filter_map(|entry| entry.blob());
-                    // An unconfirmed publication can end a staging, and then lose its own text.
-                    let is_accepted = |index: usize| {
-                        accepted_changes
-                            .clone()
-                            .any(|other| other.texts[index] == texts[index])
-                    };
-                    let is_whole = accepted_changes.clone().any(|other| other.texts == texts);
-                    let has_unconfirmed = accepted_changes
-                        .clone()
-                        .any(|other| other.confirmation_time.is_none());
-                    (is_whole || (has_unconfirmed && is_accepted(0) && is_accepted(1)))
+                    accepted_changes.clone().any(|other| other.texts == texts)
                         && log.read(|register| change.is_in_register(register))
                         && (accepted_changes.skip(1).count() > HISTORY_LENGTH
                             || blobs.all(|blob| log.has_blob(&blob)))

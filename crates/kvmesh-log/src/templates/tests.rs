@@ -419,31 +419,34 @@ fn invalid_name_or_text_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "the publication has half of its effect")]
-fn known_issue_interrupted_publication_ends_a_staging_only_together_with_its_text() {
+fn interrupted_publication_ends_a_staging_only_together_with_its_text() {
     let base = create_register([create_publication("a"), create_staging("b")]);
     let request = create_request(&base, create_publication("c"), 10);
     let edit = sign_edit(&create_operator(), &base, &request).unwrap();
-    for entry in edit.change.entries {
+    let expected_texts = [[Some("c"), None], [Some("a"), Some("b")]];
+    assert_eq!(edit.change.entries.len(), expected_texts.len());
+    for (entry, expected) in edit.change.entries.into_iter().zip(expected_texts) {
         let mut register = base.clone();
         register.extend([entry]);
-        let texts = get_texts(&register);
-        assert_ne!(
-            texts,
-            [Some("a"), None],
-            "the publication has half of its effect"
-        );
+        assert_eq!(get_texts(&register), expected);
+        // Its clock is behind those of all other edits.
+        let request = create_request(&register, create_publication("d"), 0);
+        apply_request(&mut register, &request);
+        assert_eq!(get_texts(&register), [Some("d"), None]);
     }
 }
 
 #[test]
-#[should_panic(expected = "the earlier staging remains")]
-fn known_issue_publication_ends_an_earlier_concurrent_staging() {
+fn publication_ends_an_earlier_concurrent_staging() {
     let staged = create_register([create_staging("a")]);
     let merged = merge_concurrent_edit(&staged, &Register::default(), create_publication("b"), 10);
-    assert_eq!(
-        get_texts(&merged),
-        [Some("b"), None],
-        "the earlier staging remains"
-    );
+    assert_eq!(get_texts(&merged), [Some("b"), None]);
+}
+
+#[test]
+fn staging_with_a_slow_clock_outlasts_the_publication_that_it_has_seen() {
+    let empty = Register::default();
+    let published = merge_concurrent_edit(&empty, &empty, create_publication("a"), 10);
+    let staged = merge_concurrent_edit(&published, &published, create_staging("b"), 0);
+    assert_eq!(get_texts(&staged), [Some("a"), Some("b")]);
 }
