@@ -7,7 +7,9 @@ use kvmesh_records::MAX_TEMPLATE_BYTES;
 use serde::{Deserialize, Serialize};
 
 use super::note::Note;
-use super::{TemplateEntries, get_keys, get_trusted_boxes, has_same_text, has_text, is_incomplete_end};
+use super::{
+    TemplateEntries, get_keys, get_trusted_boxes, has_same_text, has_text, is_incomplete_end,
+};
 use crate::blob::{BlobRef, TextBlob};
 use crate::change::Change;
 use crate::entry::{Entry, EntryBody, EntryError, EntryId, Key, NameHash, Value};
