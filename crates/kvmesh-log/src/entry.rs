@@ -92,6 +92,8 @@ pub enum Key {
     TemplateNote(NameHash),
     /// The entries that this box has ended. It signs them.
     NameCheckpoint(NodeId),
+    /// The public parts of one client's requests. Its text is JSON.
+    ClientProfile(NameHash),
 }
 
 impl Key {
@@ -121,9 +123,10 @@ impl Key {
 
     pub fn get_name_hash(&self) -> Option<NameHash> {
         match *self {
-            Self::Template(name) | Self::StagedTemplate(name) | Self::Name { name, .. } => {
-                Some(name)
-            }
+            Self::Template(name)
+            | Self::StagedTemplate(name)
+            | Self::Name { name, .. }
+            | Self::ClientProfile(name) => Some(name),
             Self::Quorum(_)
             | Self::KeptNames(_)
             | Self::TemplateNote(_)

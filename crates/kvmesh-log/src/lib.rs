@@ -3,6 +3,7 @@
 
 mod blob;
 mod change;
+pub mod client_profiles;
 pub mod currency;
 mod entry;
 pub mod legacy;

@@ -242,11 +242,13 @@ pub fn list_trusted_boxes(register: &Register, name: &str, box_id: NodeId) -> Ve
         .collect()
 }
 
-fn validate_request(request: &EditRequest) -> Result<(), EditError> {
+pub(crate) fn is_valid_name(name: &str) -> bool {
     let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
-    if !(1..=MAX_TEMPLATE_NAME_BYTES).contains(&request.name.len())
-        || !request.name.bytes().all(is_name_byte)
-    {
+    (1..=MAX_TEMPLATE_NAME_BYTES).contains(&name.len()) && name.bytes().all(is_name_byte)
+}
+
+fn validate_request(request: &EditRequest) -> Result<(), EditError> {
+    if !is_valid_name(request.name) {
         return Err(EditError::Name(request.name.to_owned()));
     }
     match &request.edit {

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::blob::TextBlob;
 use crate::entry::{Entry, Key, NameHash, Value};
 use crate::register::Register;
+pub(crate) use edit::is_valid_name;
 pub use edit::{
     EditBase, EditError, EditRequest, MAX_TEMPLATE_NAME_BYTES, SignedEdit, TemplateEdit,
     list_trusted_boxes, sign_edit, sign_name_removal,

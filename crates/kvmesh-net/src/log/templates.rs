@@ -1,9 +1,10 @@
-//! The published templates. Only the texts in effect and the staged ones are in memory.
+//! The published templates and client profiles. Only the texts in effect and the staged ones are in memory.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_log::client_profiles::{PublishedProfile, list_available_profiles};
 use kvmesh_log::templates::{PublishedTemplate, TemplateEntries, list_template_names};
 use kvmesh_log::{BlobRef, Entry, Key, NameHash, Register, TextBlob};
 use parking_lot::Mutex;
@@ -52,16 +53,35 @@ impl Log {
     /// Returns the blob of the entry in effect for `name`, if its text is not loaded. Unless
     /// [`Self::has_blob`] is false or the read fails, [`Self::load_templates`] ends that state.
     pub fn get_pending_text(&self, name: &str) -> Option<BlobRef> {
+        let key = Key::Template(NameHash::compute(name));
+        self.read(|register| self.get_pending_blob(register.get_effective(&key)?))
+    }
+
+    /// Like [`Self::get_pending_text`], for any client profile.
+    pub fn get_pending_profile(&self) -> Option<BlobRef> {
         self.read(|register| {
-            let entry = register.get_effective(&Key::Template(NameHash::compute(name)))?;
-            let is_loaded = self
-                .inner
-                .template_texts
-                .texts
-                .lock()
-                .contains_key(&get_text_ref(entry)?);
-            entry.blob().filter(|_| !is_loaded)
+            let mut entries = list_available_profiles(register, |_| true).into_iter();
+            entries.find_map(|entry| self.get_pending_blob(entry))
         })
+    }
+
+    fn get_pending_blob(&self, entry: &Entry) -> Option<BlobRef> {
+        let texts = self.inner.template_texts.texts.lock();
+        let is_loaded = texts.contains_key(&get_text_ref(entry)?);
+        entry.blob().filter(|_| !is_loaded)
+    }
+
+    /// In name order. A profile whose new text is not loaded yet has its previous one.
+    pub fn get_client_profiles(&self) -> Vec<PublishedProfile> {
+        let mut profiles: Vec<_> = self.read(|register| {
+            let texts = self.inner.template_texts.texts.lock();
+            let find_text = |entry: &Entry| texts.get(&get_text_ref(entry)?);
+            (list_available_profiles(register, |entry| find_text(entry).is_some()).into_iter())
+                .filter_map(|entry| Some(PublishedProfile::new(entry, find_text(entry)?.clone())))
+                .collect()
+        });
+        profiles.sort_by(|left, right| left.name.cmp(&right.name));
+        profiles
     }
 
     fn assemble_template(&self, register: &Register, name: NameHash) -> Option<PublishedTemplate> {
@@ -123,6 +143,7 @@ impl Log {
             .map(|name| TemplateEntries::select_available(&replica.register, name, is_available))
             .flat_map(|entries| [entries.text, entries.staged_text])
             .flatten()
+            .chain(list_available_profiles(&replica.register, is_available))
             .cloned()
             .collect()
     }
@@ -138,15 +159,15 @@ impl Log {
             .ok()
     }
 
-    /// Keeps the texts loaded, and calls `notify` after each change of the templates.
+    /// Keeps the texts loaded, and calls `notify` after each change of the templates or profiles.
     pub(crate) async fn follow_templates(self, notify: impl Fn()) {
         let mut changes = self.subscribe();
-        let mut previous_templates = Vec::new();
+        let mut previous_texts = Default::default();
         loop {
             let is_complete = self.load_templates().await;
-            let templates = self.get_published_templates();
-            if templates != previous_templates {
-                previous_templates = templates;
+            let texts = (self.get_published_templates(), self.get_client_profiles());
+            if texts != previous_texts {
+                previous_texts = texts;
                 notify();
             }
             if is_complete {

@@ -13,6 +13,8 @@ use super::handle::Mesh;
 const OFFER_TIMEOUT: Duration = Duration::from_secs(240);
 /// No notification marks the end of an offer, or of a read error.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A profile changes only the order of a prompt, so a request soon continues without its new text.
+const PROFILE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a list of the models waits for texts.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(2);
 /// A text without a more recent offer does not arrive within [`LISTING_TIMEOUT`].
@@ -52,10 +54,17 @@ impl Mesh {
                 result = timeout_at(deadline, wait_for_changes) => is_checked = result != Ok(false),
             }
         }
-        let text_wait = wait_for_text(self, name, !currency.is_eager());
+        let text_wait = wait_for_text(self, || find_pending_text(self, name), !currency.is_eager());
         // A text that is on flash must not time out after a wait that has lasted until `deadline`.
         let has_text = timeout_at(deadline.max(Instant::now() + POLL_INTERVAL), text_wait).await;
         Ok(has_text.map_err(|_| TextTimeout)? && is_checked && currency.is_current())
+    }
+
+    /// Returns whether the texts of all client profiles were loaded within [`PROFILE_TIMEOUT`].
+    /// No download is expedited, because that would tell which client has sent a request.
+    pub async fn wait_for_client_profiles(&self) -> bool {
+        let wait = wait_for_text(self, || self.log().get_pending_profile(), false);
+        timeout(PROFILE_TIMEOUT, wait).await == Ok(true)
     }
 
     /// Waits briefly for the texts that are being downloaded. A read delivers only entries, and a
@@ -100,16 +109,20 @@ fn has_template(mesh: &Mesh, name: &str) -> bool {
             .is_some_and(|template| template.text.is_some())
 }
 
-/// Returns false if no box offers the text of the entry in effect for `name`.
-async fn wait_for_text(mesh: &Mesh, name: &str, may_expedite: bool) -> bool {
-    if find_pending_text(mesh, name).is_none() {
+/// Returns false if no box offers the text that `find_pending_blob` returns.
+async fn wait_for_text(
+    mesh: &Mesh,
+    find_pending_blob: impl Fn() -> Option<BlobRef>,
+    may_expedite: bool,
+) -> bool {
+    if find_pending_blob().is_none() {
         return true;
     }
     let log = mesh.log();
     let mut changes = log.subscribe();
-    while let Some(blob) = find_pending_text(mesh, name) {
+    while let Some(blob) = find_pending_blob() {
         if log.has_blob(&blob) {
-            if log.load_templates().await && find_pending_text(mesh, name) != Some(blob) {
+            if log.load_templates().await && find_pending_blob() != Some(blob) {
                 continue;
             }
         } else if log

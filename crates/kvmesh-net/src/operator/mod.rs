@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use kvmesh_core::identity::KeyPair;
 use kvmesh_log::Change;
+use kvmesh_log::client_profiles::sign_profile;
 use kvmesh_log::templates::{EditBase, EditRequest, TemplateEdit, sign_edit};
 use kvmesh_records::MeshView;
 
@@ -119,6 +120,21 @@ impl Operator {
     ) -> Result<(), ChangeError> {
         let snapshot = self.read_snapshot(target).await?;
         let change = self.sign_edit(&snapshot, name, edit)?;
+        self.submit_change(target, &change, None).await.map(drop)
+    }
+
+    /// Like [`Self::publish_template`], for a client profile. Without `text`, removes it.
+    pub async fn edit_client_profile(
+        &self,
+        target: &impl ChangeTarget,
+        name: &str,
+        text: Option<&str>,
+    ) -> Result<(), ChangeError> {
+        let register = self.read_snapshot(target).await?.register;
+        let count = self.edit_count.fetch_add(1, Ordering::Relaxed) + 1;
+        let nonce = u128::from(count).to_le_bytes();
+        let edit = sign_profile(self.key_pair(), &register, name, text, 1000 * count, nonce);
+        let change = edit.map_err(ChangeError::create_refusal)?.change;
         self.submit_change(target, &change, None).await.map(drop)
     }
 
