@@ -98,6 +98,8 @@ pub enum SubmitError {
 pub struct Completion {
     pub monitor: Arc<PromptMonitor>,
     pub prompt_changes: Vec<PromptChange>,
+    /// Whether short prompts overtake this one.
+    pub is_long_prefill: bool,
     pub(crate) events: mpsc::UnboundedReceiver<CompletionEvent>,
     pub(crate) _cancel_on_drop: DropGuard,
 }

@@ -71,7 +71,7 @@ impl Submitter {
             )),
             submitted_at,
         };
-        self.work.push_prompt(PromptJob {
+        let job = PromptJob {
             layout: fetch.layout.clone(),
             template,
             lookup_id,
@@ -91,9 +91,12 @@ impl Submitter {
             disk_deferral: (self.work.has_only_background_job())
                 .then(|| self.env.platform.disk.defer_queued_operations()),
             _close_buffer_on_drop: buffer_closed.drop_guard(),
-        })?;
+        };
+        let is_long_prefill = self.work.is_long_prefill(&job);
+        self.work.push_prompt(job)?;
         self.env.platform.spawn(fetch.run());
         Ok(Completion {
+            is_long_prefill,
             monitor,
             prompt_changes,
             events: receiver,

@@ -50,7 +50,7 @@ impl Progress {
         !self.is_streamed && self.generated_tokens >= LONG_ANSWER_TOKENS
     }
 
-    fn is_long_prefill(&self) -> bool {
+    pub fn is_long_prefill(&self) -> bool {
         self.missing_tokens > MAX_PREEMPTING_TOKENS
     }
 

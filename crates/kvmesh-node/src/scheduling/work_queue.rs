@@ -127,10 +127,19 @@ impl WorkQueue {
         state.running_job.is_some() && state.prompts.is_empty()
     }
 
+    /// Whether `job` has more to compute than a prompt that may interrupt another.
+    pub fn is_long_prefill(&self, job: &PromptJob) -> bool {
+        (job.measure_progress(&self.cache, 0, None, Instant::now())).is_long_prefill()
+    }
+
+    /// A short prompt overtakes the long ones, so only other short ones can leave it no room.
     pub fn push_prompt(&self, job: PromptJob) -> Result<(), SubmitError> {
         let mut state = self.state.lock();
         state.prompts.retain(|job| !job.cancellation.is_cancelled());
-        if state.prompts.len() >= self.prompt_capacity.max(1) {
+        let is_long = self.is_long_prefill(&job);
+        let competitors =
+            (state.prompts.iter()).filter(|job| is_long || !self.is_long_prefill(job));
+        if competitors.count() >= self.prompt_capacity.max(1) {
             return Err(SubmitError::QueueFull {
                 queue_capacity: self.prompt_capacity,
             });

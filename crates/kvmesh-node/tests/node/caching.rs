@@ -138,6 +138,22 @@ fn full_queue_refuses_and_disconnect_frees_the_engine() {
 }
 
 #[test]
+fn short_prompts_are_admitted_and_answered_while_long_ones_fill_the_queue() {
+    run_simulation(async {
+        let mesh = TestMesh::start(1, Settings::default()).await;
+        let submit = |text: &str| mesh.nodes[0].submit(create_request(text, 0));
+        let submit_long = |word| submit(&create_text(word, 4000));
+        let _running = submit_long("first").unwrap();
+        sleep_seconds(1).await;
+        let _waiting = ["second", "third"].map(|word| submit_long(word).unwrap());
+        assert!(submit_long("fourth").is_err());
+        assert!(mesh.ask(0, create_request("short", 0)).await.ttft_s < 5.0);
+        let _short = ["a", "b"].map(|text| submit(text).unwrap());
+        assert!(matches!(submit("c"), Err(SubmitError::QueueFull { .. })));
+    });
+}
+
+#[test]
 fn published_text_beyond_the_flash_leaves_room_and_stops_computing() {
     run_simulation(async {
         let mesh = TestMesh::start(

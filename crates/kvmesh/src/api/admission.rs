@@ -18,7 +18,7 @@ const OBJECT_BYTES: usize = 128;
 
 pub struct Admission {
     queue_capacity: usize,
-    /// Has one more than `queue_capacity`, for the running request.
+    /// For `queue_capacity` long prompts, as many short ones, and the running request.
     request_permits: Arc<Semaphore>,
     /// For the requests that the node does not have yet, none of which is running.
     preparation_permits: Arc<Semaphore>,
@@ -32,10 +32,10 @@ pub struct Permits {
 
 impl Admission {
     pub fn new(queue_capacity: usize) -> Self {
-        let permit_count = queue_capacity.clamp(1, Semaphore::MAX_PERMITS - 1);
+        let permit_count = queue_capacity.clamp(1, Semaphore::MAX_PERMITS / 2 - 1);
         Self {
             queue_capacity,
-            request_permits: Arc::new(Semaphore::new(permit_count + 1)),
+            request_permits: Arc::new(Semaphore::new(2 * permit_count + 1)),
             preparation_permits: Arc::new(Semaphore::new(permit_count)),
             byte_permits: Arc::new(Semaphore::new(get_memory_limits().max_waiting_bytes)),
         }
@@ -62,15 +62,31 @@ impl Admission {
         // A larger request is admitted alone, beside small ones.
         let byte_count =
             (COPY_COUNT * estimate_request_bytes(prompt, format)).min(max_bytes / 6 * 5);
-        let bytes = self.byte_permits.clone().try_acquire_many_owned(byte_count as u32).map_err(|_| {
-            let message = format!("the waiting requests would take more than {max_bytes} bytes of memory; retry later");
-            ApiError::new(StatusCode::TOO_MANY_REQUESTS, message).with_code("queue_full")
-        })?;
+        let bytes = (self.byte_permits.clone())
+            .try_acquire_many_owned(byte_count as u32)
+            .map_err(|_| create_memory_error())?;
         Ok(Permits {
             until_submission,
             until_end: [slot, bytes],
         })
     }
+
+    /// Call this for an admitted request that turns out to be long. It must leave memory for short ones.
+    pub fn check_reserve(&self) -> Result<(), ApiError> {
+        let reserved_bytes = get_memory_limits().max_waiting_bytes / 12;
+        match self.byte_permits.available_permits() >= reserved_bytes {
+            true => Ok(()),
+            false => Err(create_memory_error()),
+        }
+    }
+}
+
+fn create_memory_error() -> ApiError {
+    let max_bytes = get_memory_limits().max_waiting_bytes;
+    let message = format!(
+        "the waiting requests would take more than {max_bytes} bytes of memory; retry later"
+    );
+    ApiError::new(StatusCode::TOO_MANY_REQUESTS, message).with_code("queue_full")
 }
 
 fn estimate_request_bytes(prompt: &Prompt, format: &OutputFormat) -> usize {
@@ -119,4 +135,14 @@ fn requests_count_against_the_capacity_before_their_submission() {
     drop((first.until_submission, second.until_submission));
     let _third = admit_request().unwrap();
     assert!(admit_request().is_err());
+}
+
+#[test]
+fn long_requests_leave_memory_for_a_short_one() {
+    let admission = Admission::new(1000);
+    let prompt = Prompt::Raw("a".repeat(100_000));
+    let admit_request = || admission.admit_request(&prompt, &OutputFormat::Text).ok();
+    let admit_long_request = || admit_request().filter(|_| admission.check_reserve().is_ok());
+    let _long_requests: Vec<_> = std::iter::from_fn(admit_long_request).collect();
+    assert!(admit_request().is_some());
 }

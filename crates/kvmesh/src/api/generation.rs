@@ -148,6 +148,9 @@ impl Server {
         // The last wait, so that the template's text is current at the first token.
         let submission = self.node.submit_to_model(model_name.as_deref(), request);
         let (model, completion) = wait_timer.measure_sync(submission).await?;
+        if completion.is_long_prefill {
+            self.admission.check_reserve()?;
+        }
         Ok(Answer::new(
             completion,
             stop_sequences,
