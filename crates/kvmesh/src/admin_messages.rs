@@ -32,4 +32,6 @@ pub struct Preview {
     pub invalidated_token_count: usize,
     /// For the tokens that are not reused, at the box's measured rate.
     pub compute_time_s: Option<f64>,
+    /// The same for the rest of the box's context.
+    pub context_time_s: Option<f64>,
 }

@@ -86,14 +86,14 @@ async fn preview_edit(
         .take_while(|(new, old)| new == old)
         .map(|(new, _)| new.len())
         .sum();
+    let tokens_per_s = server.node.get_status().prefill_tokens_per_s;
+    let free_token_count = (server.node.model_info().context_tokens).saturating_sub(tokens.len());
     Ok(Json(Preview {
         token_count: tokens.len(),
         reused_token_count,
         invalidated_token_count: old_tokens.len() - reused_token_count,
-        compute_time_s: Some(
-            (tokens.len() - reused_token_count) as f64
-                / server.node.get_status().prefill_tokens_per_s,
-        ),
+        compute_time_s: Some((tokens.len() - reused_token_count) as f64 / tokens_per_s),
+        context_time_s: Some(free_token_count as f64 / tokens_per_s),
     }))
 }
 

@@ -17,6 +17,7 @@ mod template;
 mod template_edit;
 mod template_plan;
 mod template_preview;
+mod template_readiness;
 mod template_view;
 
 use clap::Subcommand;

@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::requests::{fetch_blob, fetch_snapshot};
 use super::template_edit::{
-    EditOptions, edit_template, remove_named_template, republish_templates,
+    EditOptions, edit_template, publish_when_ready, remove_named_template, republish_templates,
 };
 use super::template_plan::Action;
 use super::template_view::{TemplateSource, TemplateView};
@@ -33,6 +33,9 @@ pub enum Command {
         /// Let boxes compute the text while the current one stays in effect
         #[arg(long)]
         stage: bool,
+        /// Stage the text, wait until the boxes have prepared it, and then activate it
+        #[arg(long, conflicts_with = "stage")]
+        when_ready: bool,
         #[command(flatten)]
         options: EditOptions,
     },
@@ -108,15 +111,16 @@ pub fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
             file,
             name,
             stage,
+            when_ready,
             options,
         } => {
             let text = read_template_file(&file)?.into();
-            let action = if stage {
-                Action::Stage(text)
-            } else {
-                Action::Publish(text)
-            };
-            edit_template(&choose_template_name(name, &file), action, &options, output)
+            let name = choose_template_name(name, &file);
+            match (when_ready, stage) {
+                (true, _) => publish_when_ready(&name, text, options, output),
+                (_, true) => edit_template(&name, Action::Stage(text), &options, output),
+                _ => edit_template(&name, Action::Publish(text), &options, output),
+            }
         }
         Command::Activate { name, options } => {
             edit_template(&name, Action::Activate, &options, output)

@@ -18,6 +18,7 @@ use super::journal::{UnconfirmedEdit, warn_if_unsaved};
 use super::session::{ChangeOptions, OperatorSession};
 use super::template_plan::Action;
 use super::template_preview::{format_diff, preview_adoption, preview_cost};
+use super::template_readiness::wait_until_prepared;
 use super::template_view::{TemplateSource, TemplateView};
 use crate::admin_messages::Preview;
 use crate::clock::get_unix_time_ms;
@@ -92,10 +93,59 @@ pub fn edit_template(
     options: &EditOptions,
     output: Output,
 ) -> anyhow::Result<()> {
+    let mut result = run_session(name, options, |_| Ok(&action))?;
+    if matches!(action, Action::Stage(_)) && !options.dry_run {
+        let minutes = kvmesh_node::REBUILD_ALLOWANCE.as_secs().div_ceil(60);
+        result.message += &format!(
+            "\nWhen `kvmesh template list --adoption` shows it computed, allow {minutes} more minutes for the households' own prompts. Then run `kvmesh template activate {name}`."
+        );
+    }
+    output.print_result(&result, &result.message)
+}
+
+/// Stages `text`, and activates it once the boxes have prepared it.
+pub fn publish_when_ready(
+    name: &str,
+    text: Arc<str>,
+    mut options: EditOptions,
+    output: Output,
+) -> anyhow::Result<()> {
+    let (publication, staging) = (Action::Publish(text.clone()), Action::Stage(text.clone()));
+    let mut result = run_session(name, &options, |view| {
+        let is_in_effect = view.has_text(view.history.current.text, Some(&text));
+        Ok(if is_in_effect { &publication } else { &staging })
+    })?;
+    if let ("stage", false, Some(preview)) = (result.action, options.dry_run, &result.preview) {
+        eprintln!("{}", result.message);
+        let not_activated = || {
+            format!(
+                "this command has staged {name:?}, but not activated it; check `kvmesh template list`, and repeat the command or run `kvmesh template activate {name}`"
+            )
+        };
+        wait_until_prepared(&options.change_options.viewer_options, name, &text, preview)
+            .with_context(not_activated)?;
+        options.change_options.confirmation.is_given = true;
+        result = run_session(name, &options, |view| {
+            ensure!(
+                view.has_text(view.history.current.staged_text, Some(&text)),
+                "another command has changed {name:?}, and this text is no longer staged; check `kvmesh template show {name}`"
+            );
+            Ok(&publication)
+        })?;
+    }
+    output.print_result(&result, &result.message)
+}
+
+/// Reads the quorum, and applies the action that `select_action` chooses for the template's state.
+fn run_session<'a>(
+    name: &str,
+    options: &EditOptions,
+    select_action: impl FnOnce(&TemplateView) -> anyhow::Result<&'a Action>,
+) -> anyhow::Result<EditResult> {
     let session = OperatorSession::open(&options.change_options, true)?;
     let source = create_source(&session, session.register.clone());
-    let result = apply_action(&session, &source.fetch_view(name)?, &action, options)?;
-    output.print_result(&result, &result.message)
+    let view = source.fetch_view(name)?;
+    apply_action(&session, &view, select_action(&view)?, options)
 }
 
 pub fn remove_named_template(
@@ -253,12 +303,6 @@ fn apply_action(
     let edit = sign_edit(session.operator.key_pair(), register, &request)?;
     submit_edit(session, view, action, &outcome, edit)?;
     result.message = format!("{name:?} is {state} as of version {version}.");
-    if matches!(action, Action::Stage(_)) {
-        let minutes = kvmesh_node::REBUILD_ALLOWANCE.as_secs().div_ceil(60);
-        result.message += &format!(
-            "\nWhen `kvmesh template list --adoption` shows it computed, allow {minutes} more minutes for the households' own prompts. Then run `kvmesh template activate {name}`."
-        );
-    }
     Ok(result)
 }
 

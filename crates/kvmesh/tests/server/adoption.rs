@@ -1,12 +1,16 @@
 //! Template adoption in the building view, with a large library.
 
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Stdio};
+
 use futures::executor::block_on;
 use kvmesh_log::Change;
 use kvmesh_log::templates::TemplateEdit;
 use kvmesh_net::operator::fetch_snapshot;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use crate::harness::{TestBox, create_operator, wait_until};
+use crate::harness::{TestBox, create_operator, create_text, wait_until};
 
 const TEMPLATE_COUNT: usize = 140;
 
@@ -72,4 +76,54 @@ fn every_text_of_a_large_library_is_counted() {
             "{text}"
         );
     }
+}
+
+/// Starts `publish --when-ready` on a box that needs about 3 s for the new text.
+fn start_publication_when_ready() -> (TestBox, Child) {
+    let test_box = TestBox::start_with(|test_box| {
+        test_box.enrol_box("1A", None);
+        test_box.get_stand_in().prefill_tokens_per_s = Some(100.0);
+        test_box.config.model.context_tokens = Some(512);
+    });
+    test_box.publish_text("Old rules", &[]);
+    let path = test_box.write_file("house.txt", &create_text("rule", 300));
+    let key_option = test_box.write_operator_key();
+    let arguments = ["template", "publish", &path, "--when-ready", "--yes"];
+    let process = (test_box.create_command(&arguments).arg(key_option))
+        .stderr(Stdio::piped())
+        .stdout(Stdio::null())
+        .spawn()
+        .unwrap();
+    (test_box, process)
+}
+
+#[test]
+fn text_takes_effect_when_the_box_has_computed_it() {
+    let (test_box, process) = start_publication_when_ready();
+    let state = wait_until("the text is in effect", || {
+        let status = test_box.get_json("/status");
+        let texts = status["node"]["published_templates"].as_array()?.clone();
+        (texts.into_iter()).find(|text| text["version"] == 3 && text["is_staged"] == false)
+    });
+    assert_eq!(state["saved_token_count"], state["token_count"]);
+    assert!(process.wait_with_output().unwrap().status.success());
+    let template = test_box.run_json_command(&["template", "show", "house"]);
+    assert_eq!(template["text"], create_text("rule", 300));
+    assert_eq!(template["staged_text"], Value::Null);
+}
+
+#[test]
+fn waiting_publication_activates_no_text_that_another_command_has_staged() {
+    let (test_box, mut process) = start_publication_when_ready();
+    let mut lines = BufReader::new(process.stderr.take().unwrap()).lines();
+    assert!(lines.any(|line| line.unwrap().starts_with("Waiting until the boxes")));
+    let pid = Pid::from_child(&process);
+    kill_process(pid, Signal::STOP).unwrap();
+    test_box.publish_text("Other rules", &["--stage"]);
+    kill_process(pid, Signal::CONT).unwrap();
+    assert!(lines.any(|line| line.unwrap().contains("no longer staged")));
+    assert!(!process.wait().unwrap().success());
+    let template = test_box.run_json_command(&["template", "show", "house"]);
+    assert_eq!(template["text"], "Old rules");
+    assert_eq!(template["staged_text"], "Other rules");
 }
