@@ -133,7 +133,8 @@ fn requests_count_against_the_capacity_before_their_submission() {
     assert!(admission.admit_lookup().is_err());
     // One of the two now runs.
     drop((first.until_submission, second.until_submission));
-    let _third = admit_request().unwrap();
+    // The node decides whether the others are short enough to wait beside long ones.
+    let _submitted = [(); 3].map(|()| admit_request().unwrap().until_end);
     assert!(admit_request().is_err());
 }
 
