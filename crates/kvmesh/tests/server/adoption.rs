@@ -82,12 +82,11 @@ fn every_text_of_a_large_library_is_counted() {
 fn start_publication_when_ready() -> (TestBox, Child) {
     let test_box = TestBox::start_with(|test_box| {
         test_box.enrol_box("1A", None);
-        test_box.get_stand_in().prefill_tokens_per_s = Some(100.0);
-        test_box.config.model.context_tokens = Some(512);
+        test_box.get_stand_in().prefill_tokens_per_s = Some(2000.0);
     });
-    test_box.publish_text("Old rules", &[]);
-    let path = test_box.write_file("house.txt", &create_text("rule", 300));
     let key_option = test_box.write_operator_key();
+    test_box.publish_text("Old rules", &[&key_option]);
+    let path = test_box.write_file("house.txt", &create_text("r", 7000));
     let arguments = ["template", "publish", &path, "--when-ready", "--yes"];
     let process = (test_box.create_command(&arguments).arg(key_option))
         .stderr(Stdio::piped())
@@ -108,7 +107,7 @@ fn text_takes_effect_when_the_box_has_computed_it() {
     assert_eq!(state["saved_token_count"], state["token_count"]);
     assert!(process.wait_with_output().unwrap().status.success());
     let template = test_box.run_json_command(&["template", "show", "house"]);
-    assert_eq!(template["text"], create_text("rule", 300));
+    assert_eq!(template["text"], create_text("r", 7000));
     assert_eq!(template["staged_text"], Value::Null);
 }
 
@@ -119,7 +118,8 @@ fn waiting_publication_activates_no_text_that_another_command_has_staged() {
     assert!(lines.any(|line| line.unwrap().starts_with("Waiting until the boxes")));
     let pid = Pid::from_child(&process);
     kill_process(pid, Signal::STOP).unwrap();
-    test_box.publish_text("Other rules", &["--stage"]);
+    let key_option = test_box.write_operator_key_as("other.key");
+    test_box.publish_text("Other rules", &["--stage", &key_option]);
     kill_process(pid, Signal::CONT).unwrap();
     assert!(lines.any(|line| line.unwrap().contains("no longer staged")));
     assert!(!process.wait().unwrap().success());
