@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kvmesh_records::SignedChange;
 
+use crate::blob::BlobRef;
 use crate::entry::{Entry, Key};
 
 /// Its parts are confirmed together.
@@ -17,6 +18,22 @@ pub struct Change {
 }
 
 impl Change {
+    /// Returns the entries that pass between zones, with their blobs.
+    pub fn select_site_wide_part(&self) -> Self {
+        let mut entries = self.entries.clone();
+        entries.retain(|entry| entry.body().key.is_site_wide());
+        let mut blobs = self.blobs.clone();
+        blobs.retain(|blob| {
+            let blob = Some(BlobRef::compute(blob));
+            entries.iter().any(|entry| entry.blob() == blob)
+        });
+        Self {
+            records: Vec::new(),
+            entries,
+            blobs,
+        }
+    }
+
     /// Whether it only revokes boxes or closes invitations.
     pub fn is_revocation(&self) -> bool {
         let mut keys = self.entries.iter().map(|entry| entry.body().key);

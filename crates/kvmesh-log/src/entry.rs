@@ -10,6 +10,7 @@ use bytes::Bytes;
 use kvmesh_core::codec::{DecodeError, decode_versioned, encode_versioned};
 use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::{KeyPair, NodeId, PublicKey, Signature, SignatureError};
+use kvmesh_records::ZoneId;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,7 @@ use crate::blob::{BlobRef, MAX_BLOB_BYTES, TextBlob};
 use crate::legacy;
 use crate::names::NameCheckpoint;
 use crate::templates::Note;
+use crate::zones::Zone;
 
 /// Of each list in an entry.
 pub const MAX_LIST_LENGTH: usize = 256;
@@ -66,13 +68,6 @@ impl NameHash {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ZoneId(pub u16);
-
-impl ZoneId {
-    pub const FIRST: Self = Self(0);
-}
-
 /// What an entry is about. The order of the variants is part of the encoding.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Key {
@@ -94,9 +89,25 @@ pub enum Key {
     NameCheckpoint(NodeId),
     /// The public parts of one client's requests. Its text is JSON.
     ClientProfile(NameHash),
+    /// The name and the gateways of a zone.
+    Zone(ZoneId),
 }
 
 impl Key {
+    /// Whether gateways pass its entries to the other zones.
+    pub fn is_site_wide(&self) -> bool {
+        match self {
+            Self::Template(_)
+            | Self::StagedTemplate(_)
+            | Self::TemplateNote(_)
+            | Self::ClientProfile(_)
+            | Self::Zone(_) => true,
+            Self::Quorum(_) | Self::KeptNames(_) | Self::Name { .. } | Self::NameCheckpoint(_) => {
+                false
+            }
+        }
+    }
+
     pub fn get_signer<'a>(&'a self, operator: &'a PublicKey) -> &'a PublicKey {
         match self {
             Self::Name { author, .. } | Self::NameCheckpoint(author) => author,
@@ -128,6 +139,7 @@ impl Key {
             | Self::Name { name, .. }
             | Self::ClientProfile(name) => Some(name),
             Self::Quorum(_)
+            | Self::Zone(_)
             | Self::KeptNames(_)
             | Self::TemplateNote(_)
             | Self::NameCheckpoint(_) => None,
@@ -158,6 +170,7 @@ pub enum Value {
     AllEntries,
     /// Drops a staged text, but only together with the [`Key::Template`] entry of the same edit.
     StagingEnd,
+    Zone(Box<Zone>),
 }
 
 /// A quorum set is replaced in two steps.
@@ -216,7 +229,8 @@ impl EntryBody {
             }
             (key, Value::Removed) if key.get_name_hash().is_some() => 0,
             (Key::StagedTemplate(_), Value::StagingEnd) => 0,
-            (Key::TemplateNote(_), Value::Note(_)) => 0,
+            (Key::TemplateNote(_), Value::Note(_)) | (Key::Zone(_), Value::Removed) => 0,
+            (Key::Zone(id), Value::Zone(zone)) => zone.validate(*id).map(|()| 0)?,
             (Key::NameCheckpoint(_), Value::NameCheckpoint(checkpoint)) => {
                 checkpoint.get_list_length()
             }

@@ -14,11 +14,13 @@ pub mod sync;
 pub mod templates;
 #[cfg(test)]
 mod test_support;
+pub mod zones;
 
 pub use blob::{BlobRef, MAX_BLOB_BYTES, TextBlob};
 pub use change::Change;
 pub use entry::{
     Entry, EntryBody, EntryError, EntryId, Key, MAX_ENTRY_BYTES, MAX_LIST_LENGTH, NameHash,
-    SetPhase, Value, ZoneId,
+    SetPhase, Value,
 };
+pub use kvmesh_records::ZoneId;
 pub use register::{HISTORY_LENGTH, InsertError, Insertion, Register};

@@ -211,6 +211,24 @@ impl Register {
         entries.map(|entry| entry.id()).collect()
     }
 
+    /// Returns the operator's entries that another replica lacks, or whose blob it lacks, each with
+    /// the blob that it requires. The newest come first, so that no replaced text is in effect meanwhile.
+    pub fn list_missing_entries(
+        &self,
+        has_entry: impl Fn(&EntryId) -> bool,
+        lacks_blob: impl Fn(&BlobRef) -> bool,
+    ) -> Vec<(Arc<Entry>, Option<BlobRef>)> {
+        let required_blobs = self.list_required_blobs();
+        let keys = self.iter_keys(..).filter(|key| key.get_author().is_none());
+        keys.flat_map(|key| self.list_history(key))
+            .filter_map(|entry| {
+                let blob = entry.blob().filter(|blob| required_blobs.contains(blob));
+                let is_missing = !has_entry(&entry.id()) || blob.as_ref().is_some_and(&lacks_blob);
+                is_missing.then(|| (entry.clone(), blob))
+            })
+            .collect()
+    }
+
     /// Returns the blobs that a replica fetches and keeps. It may delete any other.
     pub fn list_required_blobs(&self) -> BTreeSet<BlobRef> {
         let namings = list_namings(self).into_iter();

@@ -3,6 +3,7 @@
 //! names, [`mesh`] keeps the member list and the other records, and
 //! [`neighbors`] chooses nearby members by measurement. [`operator`] makes changes through a box.
 
+pub mod gateway;
 pub mod log;
 pub mod mesh;
 pub mod neighbors;

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::credentials::Certificate;
 use crate::topic::MemberTopic;
+use crate::zone::ZoneId;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Member {
@@ -21,6 +22,7 @@ pub struct Member {
     pub fingerprint: Fingerprint,
     /// The invitation that enrolled the box.
     pub invitation: PublicKey,
+    pub zone: ZoneId,
     /// The highest that the box spoke when it was last heard of. 1 for releases up to 0.7.0.
     pub protocol_version: u8,
 }

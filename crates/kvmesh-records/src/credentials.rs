@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::own_records::{MIN_DATED_GENERATION, get_generation};
 use crate::relabeling::Relabeling;
 use crate::view::MeshView;
+use crate::zone::ZoneId;
 
 pub const MAX_LABEL_BYTES: usize = 64;
 
@@ -18,7 +19,34 @@ const CREDENTIALS_PATH: &str = "identity/credentials";
 const MAX_DATED_GENERATION: u64 = 4_000_000_000;
 const FORMAT_VERSION: u8 = 1;
 const INVITATION_CONTEXT: &str = "invitation";
+const ZONE_INVITATION_CONTEXT: &str = "zone invitation";
 const ADMISSION_CONTEXT: &str = "admission";
+/// Separates a label from its zone. UTF-8 does not use this byte.
+const ZONE_MARKER: u8 = 0xff;
+
+/// Returns the context and the message that the operator signs for an invitation.
+fn describe_invitation(id: &PublicKey, zone: ZoneId) -> (&'static str, impl Serialize) {
+    #[derive(Serialize)]
+    #[serde(untagged)]
+    enum Subject {
+        FirstZone(PublicKey),
+        OtherZone(PublicKey, ZoneId),
+    }
+    match zone {
+        ZoneId::FIRST => (INVITATION_CONTEXT, Subject::FirstZone(*id)),
+        _ => (ZONE_INVITATION_CONTEXT, Subject::OtherZone(*id, zone)),
+    }
+}
+
+fn is_invitation_signed(
+    operator: &PublicKey,
+    id: &PublicKey,
+    zone: ZoneId,
+    signature: &Signature,
+) -> bool {
+    let (context, subject) = describe_invitation(id, zone);
+    operator.verify(context, &subject, signature).is_ok()
+}
 
 /// A secret that enrols boxes until the operator closes it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -26,15 +54,20 @@ pub struct Invitation {
     operator: PublicKey,
     seed: [u8; 32],
     operator_signature: Signature,
+    /// An invitation file stores it separately, so that those of the first zone keep their format.
+    #[serde(skip)]
+    pub zone: ZoneId,
 }
 
 impl Invitation {
-    pub(crate) fn sign(operator: &KeyPair, seed: [u8; 32]) -> Self {
+    pub(crate) fn sign(operator: &KeyPair, seed: [u8; 32], zone: ZoneId) -> Self {
         let id = KeyPair::from_seed(seed).public_key();
+        let (context, subject) = describe_invitation(&id, zone);
         Self {
             operator: operator.public_key(),
             seed,
-            operator_signature: operator.sign(INVITATION_CONTEXT, &id),
+            operator_signature: operator.sign(context, &subject),
+            zone,
         }
     }
 
@@ -49,32 +82,74 @@ impl Invitation {
 
     /// Whether the operator's signature matches. It detects a damaged copy before enrolment.
     pub fn is_valid(&self) -> bool {
-        self.operator
-            .verify(INVITATION_CONTEXT, &self.id(), &self.operator_signature)
-            .is_ok()
+        is_invitation_signed(
+            &self.operator,
+            &self.id(),
+            self.zone,
+            &self.operator_signature,
+        )
     }
 }
 
 /// The public proof that a box was enrolled.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "EncodedCertificate", into = "EncodedCertificate")]
 pub struct Certificate {
     pub invitation: PublicKey,
     pub label: String,
+    pub zone: ZoneId,
     operator_signature: Signature,
     invitation_signature: Signature,
+}
+
+/// Signed records of 0.7.0 contain this encoding, so any zone but the first extends the label.
+type EncodedCertificate = (PublicKey, Vec<u8>, Signature, Signature);
+
+impl From<Certificate> for EncodedCertificate {
+    fn from(certificate: Certificate) -> Self {
+        let mut label = certificate.label.into_bytes();
+        if certificate.zone != ZoneId::FIRST {
+            label.push(ZONE_MARKER);
+            label.extend(certificate.zone.0.to_le_bytes());
+        }
+        (
+            certificate.invitation,
+            label,
+            certificate.operator_signature,
+            certificate.invitation_signature,
+        )
+    }
+}
+
+impl TryFrom<EncodedCertificate> for Certificate {
+    type Error = std::str::Utf8Error;
+
+    fn try_from(encoded: EncodedCertificate) -> Result<Self, Self::Error> {
+        let (invitation, label, operator_signature, invitation_signature) = encoded;
+        let (label, zone) = match label.split_last_chunk::<5>() {
+            Some((label, [ZONE_MARKER, zone @ ..])) => (label, ZoneId(u32::from_le_bytes(*zone))),
+            _ => (&label[..], ZoneId::FIRST),
+        };
+        Ok(Self {
+            invitation,
+            label: str::from_utf8(label)?.to_owned(),
+            zone,
+            operator_signature,
+            invitation_signature,
+        })
+    }
 }
 
 impl Certificate {
     pub fn is_valid(&self, operator: &PublicKey, id: &NodeId) -> bool {
         let admission = (id, &self.label);
         self.label.len() <= MAX_LABEL_BYTES
-            && operator
-                .verify(
-                    INVITATION_CONTEXT,
-                    &self.invitation,
-                    &self.operator_signature,
-                )
-                .is_ok()
+            && is_invitation_signed(
+                operator,
+                &self.invitation,
+                self.zone,
+                &self.operator_signature,
+            )
             && self
                 .invitation
                 .verify(ADMISSION_CONTEXT, &admission, &self.invitation_signature)
@@ -105,6 +180,7 @@ impl Credentials {
             certificate: Certificate {
                 invitation: invitation_key.public_key(),
                 label,
+                zone: invitation.zone,
                 operator_signature: invitation.operator_signature,
                 invitation_signature,
             },
@@ -150,6 +226,10 @@ impl Credentials {
 
     pub fn operator(&self) -> PublicKey {
         self.operator
+    }
+
+    pub fn zone(&self) -> ZoneId {
+        self.certificate.zone
     }
 
     pub fn label(&self) -> &str {

@@ -19,6 +19,7 @@ mod seed_members;
 mod storage;
 mod topic;
 mod view;
+mod zone;
 
 pub use admission::{Admission, MAX_BOXES_PER_OPEN_INVITATION, is_invitation_full};
 pub use buckets::{BUCKET_COUNT, compare_buckets, is_in_buckets};
@@ -37,3 +38,4 @@ pub use record_set::{REPLICA_COUNT, RecordSet};
 pub use storage::{Storage, format_segment_path};
 pub use topic::{CONTEXT_SIZE_SLOT, MemberTopic, RecordKey, Topic, Urgency};
 pub use view::{MeshView, SignedChange, encode_view};
+pub use zone::ZoneId;

@@ -14,6 +14,7 @@ use crate::own_records::get_generation;
 use crate::record::{Header, REVOKING_CLOSURE_VERSION, Record, derive_slot};
 use crate::topic::{RecordKey, Topic, Urgency};
 use crate::view::{MeshView, SignedChange};
+use crate::zone::ZoneId;
 
 /// Two, so that one may be off.
 const SUBSTITUTE_ORIGIN_COUNT: usize = 2;
@@ -39,7 +40,11 @@ impl Operator {
     }
 
     pub fn create_invitation(&self, seed: [u8; 32]) -> Invitation {
-        Invitation::sign(&self.key_pair, seed)
+        self.create_zone_invitation(seed, ZoneId::FIRST)
+    }
+
+    pub fn create_zone_invitation(&self, seed: [u8; 32], zone: ZoneId) -> Invitation {
+        Invitation::sign(&self.key_pair, seed, zone)
     }
 
     /// Extends `trusted_boxes` if none of them can sign the state of most boxes of `members_view`.

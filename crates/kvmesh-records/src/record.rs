@@ -183,6 +183,7 @@ fn decode_content(
                 address,
                 fingerprint,
                 invitation: certificate.invitation,
+                zone: certificate.zone,
                 protocol_version,
             })))
         }

@@ -6,7 +6,8 @@ use kvmesh_core::identity::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::sizes::MIN_COPY_COUNT;
-use crate::entry::{EntryId, Key, SetPhase, Value, ZoneId};
+use crate::ZoneId;
+use crate::entry::{EntryId, Key, SetPhase, Value};
 use crate::register::Register;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,8 +8,10 @@ use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kvmesh_core::identity::NodeId;
+use kvmesh_log::Key;
 use kvmesh_log::currency::{Currency, Read};
 use kvmesh_log::quorum::MIN_COPY_COUNT;
+use kvmesh_log::zones::is_zone_linked;
 use tokio::time::{sleep, sleep_until};
 
 use super::{Log, QUORUM_TIMEOUT, ReadOutcome};
@@ -79,10 +81,31 @@ impl CurrencyDriver {
             outcome = self.read_with_join_addresses(read.is_urgent) => outcome,
             outcome = run_fallback, if read.is_urgent => outcome,
         };
+        let outcome = self
+            .wait_until_zone_is_linked(read)
+            .await
+            .unwrap_or(outcome);
         let mut peers = outcome.peers.into_keys();
         let peer = peers.find(|id| *id != self.log.local_id());
         self.log.directory().record_quorum_read(peer);
         monitor.update_tracker(|tracker, now| tracker.finish_read(read, now));
+    }
+
+    /// Commands do not wait for a zone that is not linked, so its quorum may lack a confirmed change.
+    /// Returns the outcome of another read, if that was the case.
+    async fn wait_until_zone_is_linked(&self, read: Read) -> Option<ReadOutcome> {
+        let (log, zone) = (&self.log, self.log.zone());
+        let mut changes = log.subscribe();
+        (!log.read(|register| is_zone_linked(register, zone))).then_some(())?;
+        while !log.read(|register| is_zone_linked(register, zone)) {
+            // The zone's entry arrives after the templates.
+            if log.read(|register| !register.list_heads(&Key::Zone(zone)).is_empty()) {
+                (log.inner.currency)
+                    .update_tracker(|tracker, now| tracker.record_fallback(read, now));
+            }
+            _ = changes.changed().await;
+        }
+        Some(self.read_quorum(read.is_urgent).await)
     }
 
     /// An old or blank card can know no set, or one that it satisfies alone. It then needs the log of

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_log::sync::{PeerState, Summary};
-use kvmesh_log::{BlobRef, Entry, InsertError, Insertion, Register};
+use kvmesh_log::{BlobRef, Entry, InsertError, Insertion, Key, Register, ZoneId};
 use kvmesh_platform::Platform;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
@@ -45,6 +45,7 @@ pub(super) struct Inner {
     pub currency: CurrencyMonitor,
     pub local_id: NodeId,
     pub operator_key: PublicKey,
+    pub zone: ZoneId,
     /// Never held during a call into the directory or the transport.
     pub replica: Mutex<Replica>,
     pub segments: tokio::sync::Mutex<Segments>,
@@ -67,6 +68,7 @@ impl Log {
         directory: Arc<dyn MemberDirectory>,
         currency: CurrencyMonitor,
         local_id: NodeId,
+        zone: ZoneId,
         stored: StoredLog,
     ) -> Self {
         let members = directory.list_members();
@@ -80,6 +82,7 @@ impl Log {
             currency,
             local_id,
             operator_key: stored.operator_key,
+            zone,
             replica: Mutex::new(replica),
             segments: stored.segments.into(),
             encodings: Default::default(),
@@ -110,6 +113,10 @@ impl Log {
 
     pub fn operator_key(&self) -> PublicKey {
         self.inner.operator_key
+    }
+
+    pub fn zone(&self) -> ZoneId {
+        self.inner.zone
     }
 
     pub(super) fn transport(&self) -> &Transport {
@@ -209,7 +216,14 @@ impl Log {
     /// Call after a change of the member list.
     pub(crate) fn refresh_members(&self) {
         let members = self.directory().list_members();
-        if self.lock_replica().set_members(members) {
+        let has_changed = {
+            let mut replica = self.lock_replica();
+            // In a site with zones, a template's origins depend on the members.
+            let affects_origins = !replica.has_members(&members)
+                && !(replica.register.list_heads(&Key::Zone(self.zone()))).is_empty();
+            replica.set_members(members) || affects_origins
+        };
+        if has_changed {
             self.notify_change();
         }
     }

@@ -140,9 +140,13 @@ impl Replica {
         self.restore_entries(entries);
     }
 
+    pub fn has_members(&self, members: &Arc<[Arc<Member>]>) -> bool {
+        Arc::ptr_eq(&self.members, members)
+    }
+
     /// Returns whether that has changed the entries.
     pub fn set_members(&mut self, members: Arc<[Arc<Member>]>) -> bool {
-        if Arc::ptr_eq(&self.members, &members) {
+        if self.has_members(&members) {
             return false;
         }
         self.register.set_members(members.clone());

@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_core::identity::NodeId;
 use kvmesh_log::client_profiles::{PublishedProfile, list_available_profiles};
 use kvmesh_log::templates::{PublishedTemplate, TemplateEntries, list_template_names};
+use kvmesh_log::zones::Zone;
 use kvmesh_log::{BlobRef, Entry, Key, NameHash, Register, TextBlob};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -38,7 +40,7 @@ impl Log {
         templates.sort_by(|left, right| left.name.cmp(&right.name));
         templates
             .iter_mut()
-            .for_each(|template| self.remove_revoked_boxes(template));
+            .for_each(|template| self.select_origins(template));
         templates
     }
 
@@ -46,7 +48,7 @@ impl Log {
     pub fn get_published_template(&self, name: &str) -> Option<PublishedTemplate> {
         let mut template =
             self.read(|register| self.assemble_template(register, NameHash::compute(name)))?;
-        self.remove_revoked_boxes(&mut template);
+        self.select_origins(&mut template);
         Some(template)
     }
 
@@ -94,10 +96,20 @@ impl Log {
         entries.assemble_template(text, staged_text)
     }
 
-    fn remove_revoked_boxes(&self, template: &mut PublishedTemplate) {
-        template
-            .trusted_boxes
-            .retain(|id| !self.directory().is_revoked(id));
+    /// The gateways of this zone stand in for a box of another, through which the edit was made.
+    fn select_origins(&self, template: &mut PublishedTemplate) {
+        let origins = &mut template.trusted_boxes;
+        if let Some(zone) = self.read(|register| Zone::from_register(register, self.zone())) {
+            let members = self.directory().list_members();
+            let is_member =
+                |id: &NodeId| members.binary_search_by_key(id, |member| member.id).is_ok();
+            if !origins.first().is_some_and(is_member) {
+                origins.retain(|id| !zone.has_gateway(id));
+                origins.splice(..0, zone.iter_gateway_ids());
+            }
+            origins.retain(is_member);
+        }
+        origins.retain(|id| !self.directory().is_revoked(id));
     }
 
     /// Reads the texts of the current entries from flash, and frees the replaced ones. Returns false

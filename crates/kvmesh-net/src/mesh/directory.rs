@@ -35,6 +35,9 @@ impl PeerDirectory for Mutex<State> {
         if state.records.members().contains_key(peer) || state.unlisted_peers.contains_key(peer) {
             return true;
         }
+        if let Some(is_accepted) = state.zone_boundary.authorize_peer(peer, credential) {
+            return is_accepted;
+        }
         let Ok(certificate) = decode::<Certificate>(credential) else {
             return false;
         };
@@ -62,12 +65,17 @@ impl PeerDirectory for Mutex<State> {
     fn may_serve(&self, peer: &NodeId, service: Service) -> bool {
         let state = self.lock();
         match service {
+            _ if state.zone_boundary.contains_peer(peer) => service == Service::Gateway,
             // The sessions of an expelled box outlast its membership until the driver runs.
             _ if state.records.is_revoked(peer) || state.removed_peers.contains(peer) => false,
             // The mesh and the log filter their messages, and neighbor discovery carries only distances.
             Service::Records | Service::Log | Service::Neighbors => true,
             _ => state.may_serve_records(peer),
         }
+    }
+
+    fn is_foreign_peer(&self, peer: &NodeId) -> bool {
+        self.lock().zone_boundary.contains_peer(peer)
     }
 
     fn list_direct_peers(&self) -> Vec<NodeId> {
@@ -104,7 +112,9 @@ impl PeerDirectory for Mutex<State> {
             .members()
             .get(peer)
             .map(|member| member.address);
-        listed_address.filter(|address| !address.ip().is_unspecified())
+        listed_address
+            .filter(|address| !address.ip().is_unspecified())
+            .or_else(|| state.zone_boundary.get_address(peer))
     }
 }
 

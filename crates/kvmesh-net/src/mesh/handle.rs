@@ -17,6 +17,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc;
 
 use super::state::{MeshChange, State};
+use crate::gateway::{Gateway, GatewayState};
 use crate::log::names::Names;
 use crate::log::{CurrencyMonitor, Log};
 use crate::transport::Transport;
@@ -35,6 +36,7 @@ pub(super) struct Inner {
     /// It locks `state`, so that is never held during a call into it.
     pub log: Log,
     pub names: Names,
+    pub gateway: Arc<GatewayState>,
     pub local_id: NodeId,
     pub operator_key: PublicKey,
     pub fingerprint: Mutex<Fingerprint>,
@@ -73,6 +75,13 @@ impl Mesh {
 
     pub fn names(&self) -> &Names {
         &self.inner.names
+    }
+
+    pub fn gateway(&self) -> Gateway {
+        Gateway {
+            mesh: self.clone(),
+            state: self.inner.gateway.clone(),
+        }
     }
 
     pub fn local_id(&self) -> NodeId {

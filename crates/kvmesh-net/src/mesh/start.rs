@@ -9,6 +9,7 @@ use tokio::time::Instant;
 
 use super::handle::{Inner, Mesh};
 use super::state::{MeshChange, MeshConfig, State};
+use crate::gateway::GatewayState;
 use crate::log::names::Names;
 use crate::log::{CurrencyDriver, Log, StoredLog};
 use crate::transport::{Service, Transport};
@@ -27,6 +28,7 @@ impl Mesh {
             .collect();
         state.save_deadline = (!state.unsaved_ids.is_empty()).then(Instant::now);
         let state = Arc::new(Mutex::new(state));
+        let boundary = state.lock().zone_boundary.clone();
         let transport = Transport::start(platform, &credentials.key_pair, state.clone());
         state.lock().link_table.peers = transport.peers().clone();
         let local_id = credentials.key_pair.public_key();
@@ -37,11 +39,13 @@ impl Mesh {
             state.clone(),
             currency,
             local_id,
+            credentials.zone(),
             stored_log,
         );
         let inner = Inner {
             names: Names::new(log.clone(), credentials.key_pair.clone()),
             log,
+            gateway: GatewayState::new(boundary),
             platform: platform.clone(),
             transport,
             local_id,
@@ -86,6 +90,7 @@ impl Mesh {
         };
         platform.spawn(currency_driver.run());
         platform.spawn(mesh.clone().retry_unread_segments());
+        mesh.gateway().start(platform);
         let key_source = mesh.clone();
         let collect_former_keys = Arc::new(move || key_source.collect_former_keys());
         mesh.log().refresh_members();

@@ -24,6 +24,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
 use super::broadcast::state::BroadcastState;
+use crate::gateway::ZoneBoundary;
 use crate::log::CurrencyMonitor;
 
 /// A box has lost its links if one fails and none was heard from for this long.
@@ -94,6 +95,7 @@ pub struct State {
     /// An address of this box that differs from the listed one, and the one peer that observed it.
     pub unconfirmed_address: Option<(NodeId, IpAddr)>,
     pub broadcast: BroadcastState,
+    pub zone_boundary: Arc<ZoneBoundary>,
 }
 
 impl State {
@@ -105,6 +107,7 @@ impl State {
             !config.join_addresses.is_empty() && records.members().keys().all(|id| *id == local_id);
         let currency = CurrencyMonitor::new(records.members().len(), StdRng::from_rng(&mut rng));
         Self {
+            zone_boundary: ZoneBoundary::new(&credentials),
             own_records: OwnRecords::new(credentials, &records),
             reconciler: Reconciler::new(
                 Instant::now(),
@@ -224,6 +227,10 @@ impl State {
 
     /// Stores `record`, and schedules its save and its push to all links but `holders`.
     pub fn insert(&mut self, record: &Arc<Record>, holders: &[NodeId]) -> Result<(), InsertError> {
+        let zone = self.own_records.credentials.zone();
+        if matches!(&record.content, Content::Membership(member) if member.zone != zone) {
+            return Err(InsertError::Outdated);
+        }
         let removed_records = self.records.insert(record)?;
         let now = Instant::now();
         self.unsaved_ids.insert(record.id);

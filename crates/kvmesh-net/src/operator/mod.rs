@@ -4,6 +4,7 @@
 mod protocol;
 mod reconfiguration;
 mod requests;
+mod zones;
 
 use std::ops::Deref;
 use std::sync::Arc;
@@ -16,10 +17,14 @@ use kvmesh_log::templates::{EditBase, EditRequest, TemplateEdit, sign_edit};
 use kvmesh_records::MeshView;
 
 use crate::log::QUORUM_TIMEOUT;
-pub use protocol::{ChangeError, ChangeTarget, EncodedChange, Request, Response};
+pub use protocol::{ChangeError, ChangeTarget, EncodedChange, Request, Response, Route};
 pub(crate) use reconfiguration::MAX_PROBED_BOX_COUNT;
 pub use requests::{
     Snapshot, fetch_blob, fetch_snapshot, probe_boxes, read_quorum, restore_change,
+};
+pub use zones::{
+    MAX_CONCURRENT_ZONE_COUNT, ZoneFailure, ZoneTarget, check_zone_failures, find_route,
+    identify_gateways, list_other_zones,
 };
 
 /// The operator's key. It dereferences to the signer of invitations, revocations and closures.
@@ -100,7 +105,7 @@ impl Operator {
         Ok(Confirmation { quorum_error })
     }
 
-    /// Publishes `text` without prompts or a replica. Resolves when it is confirmed.
+    /// Publishes `text` without prompts or a replica. Resolves when every zone has confirmed it.
     pub async fn publish_template(
         &self,
         target: &impl ChangeTarget,
@@ -120,7 +125,7 @@ impl Operator {
     ) -> Result<(), ChangeError> {
         let snapshot = self.read_snapshot(target).await?;
         let change = self.sign_edit(&snapshot, name, edit)?;
-        self.submit_change(target, &change, None).await.map(drop)
+        self.submit_site_change(target, &change).await
     }
 
     /// Like [`Self::publish_template`], for a client profile. Without `text`, removes it.

@@ -1,12 +1,13 @@
 //! What the operator's computer asks of the box through which it makes changes.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_log::templates::EditBase;
-use kvmesh_log::{BlobRef, Change, Entry, EntryError, EntryId};
+use kvmesh_log::{BlobRef, Change, Entry, EntryError, EntryId, ZoneId};
 use serde::{Deserialize, Serialize};
 
 /// A box, in this process or behind its HTTP API.
@@ -69,6 +70,28 @@ pub enum Request {
     Transfer(Vec<NodeId>),
     /// Stores this proposal on a write quorum of every other active set, and merges with those.
     HandOver(EntryId),
+    /// Is answered with [`Response::Gateways`], for the box's own zone.
+    IdentifyGateways,
+    /// Is answered with [`Response::Route`].
+    FindRoute {
+        zone: ZoneId,
+        /// The boxes that the command is about to revoke.
+        excluded_ids: Vec<NodeId>,
+    },
+    /// Has a gateway of another zone answer this encoded request.
+    Forward { route: Route, request: Bytes },
+    /// Is answered with a [`Response::Blob`] by the box's program, which also authorizes it.
+    ViewStatus(Bytes),
+}
+
+/// The way to another zone. All requests of one command take the same, and so reach one box.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Route {
+    pub zone: ZoneId,
+    /// A gateway of the command's own zone.
+    pub relay_id: NodeId,
+    /// A gateway of `zone`.
+    pub gateway_id: NodeId,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -76,12 +99,16 @@ pub enum Response {
     Done,
     Snapshot {
         operator: PublicKey,
+        zone: ZoneId,
+        join_addresses: Vec<SocketAddr>,
         members_view: Bytes,
         entries: Vec<Bytes>,
         missing_blobs: Vec<BlobRef>,
     },
     Blob(Option<Bytes>),
     Boxes(Vec<NodeId>),
+    Gateways(Vec<(SocketAddr, NodeId)>),
+    Route(Route),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

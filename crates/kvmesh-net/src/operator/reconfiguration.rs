@@ -17,7 +17,6 @@ use super::requests::{fetch_snapshot, probe_boxes, restore_change};
 
 /// Of one [`Request::Probe`].
 pub const MAX_PROBED_BOX_COUNT: usize = 128;
-const SET_KEY: Key = Key::Quorum(ZoneId::FIRST);
 
 impl Operator {
     /// Names the set that [`select_members`] selects, unless that is in effect. Call after a read
@@ -25,6 +24,7 @@ impl Operator {
     pub async fn update_quorum(&self, target: &impl ChangeTarget) -> Result<(), ChangeError> {
         let snapshot = fetch_snapshot(target).await?;
         let (view, active) = (&snapshot.members_view, snapshot.get_active_sets());
+        let zone = snapshot.zone;
         let settled_members = active.get_settled_set().map(|set| &set.members);
         let box_ids = Vec::from_iter(view.get_members().iter().map(|member| member.id));
         if settled_members == Some(&box_ids) {
@@ -43,9 +43,9 @@ impl Operator {
         target
             .send_request(Request::Transfer(members.clone()))
             .await?;
-        let mut parents = snapshot.register.list_heads(&SET_KEY).to_vec();
+        let mut parents = snapshot.register.list_heads(&Key::Quorum(zone)).to_vec();
         if !parents.is_empty() {
-            let proposal = self.sign_set(&members, SetPhase::Proposed, &parents)?;
+            let proposal = self.sign_set(zone, &members, SetPhase::Proposed, &parents)?;
             restore_change(target, &Change::from(proposal.clone())).await?;
             target
                 .send_request(Request::HandOver(proposal.id()))
@@ -55,7 +55,7 @@ impl Operator {
                 .await?;
             parents = vec![proposal];
         }
-        self.complete_set(target, &members, &parents).await
+        self.complete_set(target, zone, &members, &parents).await
     }
 
     /// Names a set of the boxes that respond, without a quorum of the present one. A change that
@@ -74,17 +74,19 @@ impl Operator {
         target
             .send_request(Request::Transfer(members.clone()))
             .await?;
-        self.complete_set(target, &members, register.list_heads(&SET_KEY))
+        let parents = register.list_heads(&Key::Quorum(snapshot.zone));
+        self.complete_set(target, snapshot.zone, &members, parents)
             .await
     }
 
     async fn complete_set(
         &self,
         target: &impl ChangeTarget,
+        zone: ZoneId,
         members: &[NodeId],
         parents: &[Arc<Entry>],
     ) -> Result<(), ChangeError> {
-        let change = Change::from(self.sign_set(members, SetPhase::Complete, parents)?);
+        let change = Change::from(self.sign_set(zone, members, SetPhase::Complete, parents)?);
         let request = Request::Submit {
             change: (&change).into(),
             base: None,
@@ -95,13 +97,14 @@ impl Operator {
     /// Every head counts, so the entry needs no time, and equal proposals may be one entry.
     pub fn sign_set(
         &self,
+        zone: ZoneId,
         members: &[NodeId],
         phase: SetPhase,
         parents: &[Arc<Entry>],
     ) -> Result<Arc<Entry>, ChangeError> {
         let versions = parents.iter().map(|parent| parent.body().version);
         let body = EntryBody {
-            key: SET_KEY,
+            key: Key::Quorum(zone),
             value: Value::Members {
                 members: members.to_vec(),
                 phase,

@@ -1,5 +1,6 @@
 //! The requests to a box that need no key.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +13,8 @@ use super::protocol::{ChangeError, ChangeTarget, Request, Response};
 
 /// What one box has at one time.
 pub struct Snapshot {
+    pub zone: ZoneId,
+    pub join_addresses: Vec<SocketAddr>,
     /// Members, revocations and closures.
     pub members_view: MeshView,
     pub register: Register,
@@ -21,7 +24,7 @@ pub struct Snapshot {
 
 impl Snapshot {
     pub fn get_active_sets(&self) -> ActiveSets {
-        ActiveSets::from_register(&self.register, ZoneId::FIRST)
+        ActiveSets::from_register(&self.register, self.zone)
     }
 }
 
@@ -29,6 +32,8 @@ impl Snapshot {
 pub async fn fetch_snapshot(target: &impl ChangeTarget) -> Result<Snapshot, ChangeError> {
     let Response::Snapshot {
         operator,
+        zone,
+        join_addresses,
         members_view,
         entries,
         missing_blobs,
@@ -39,6 +44,8 @@ pub async fn fetch_snapshot(target: &impl ChangeTarget) -> Result<Snapshot, Chan
     // The records of an imported entry are verified when its text is decoded.
     let entries = entries.iter().map(|entry| Entry::load(&operator, entry));
     Ok(Snapshot {
+        zone,
+        join_addresses,
         members_view: MeshView::decode(operator, &members_view)
             .map_err(ChangeError::create_failure)?,
         register: entries
@@ -92,6 +99,6 @@ pub async fn probe_boxes(
     }
 }
 
-fn create_type_error() -> ChangeError {
+pub(super) fn create_type_error() -> ChangeError {
     ChangeError::create_failure("the box sent a response of the wrong type")
 }

@@ -18,7 +18,9 @@ use super::circuit_breaker::{CircuitBreaker, OutgoingMessage};
 use super::congestion::CongestionControl;
 use super::first_contact::ContactPacer;
 use super::limits::PeerLimiter;
-use super::message::{ONE_WAY, PING, REQUEST, RESPONSE, RequestId, TYPE_MASK, encode_message};
+use super::message::{
+    ONE_WAY, PING, REQUEST, RESPONSE, RequestId, TYPE_MASK, encode_message, is_ping_or_response,
+};
 use super::packet::{PacketSocket, take_array};
 use super::packet_kind::PacketKind;
 use super::requests::PendingRequests;
@@ -257,9 +259,12 @@ impl DatagramLayer {
             return false;
         };
         let peer = received.peer;
-        self.peers.record_datagram(peer);
-        self.contact_pacer.record_datagram();
-        self.circuit_breaker.record_sender(peer);
+        let is_foreign = self.directory.is_foreign_peer(&peer);
+        if !is_foreign {
+            self.peers.record_datagram(peer);
+            self.contact_pacer.record_datagram();
+            self.circuit_breaker.record_sender(peer);
+        }
         if received.is_response_deferred {
             let layer = self.clone();
             self.spawner.spawn(Box::pin(async move {
@@ -268,6 +273,7 @@ impl DatagramLayer {
             }));
         }
         if let Some(message) = received.plaintext
+            && (!is_foreign || is_ping_or_response(&message))
             && self.admit_message(peer, &message)
             && (self
                 .sessions

@@ -20,6 +20,10 @@ pub(super) fn is_request(message: &[u8]) -> bool {
     (message.first()).is_some_and(|header| matches!(header & TYPE_MASK, REQUEST | PING))
 }
 
+pub(super) fn is_ping_or_response(message: &[u8]) -> bool {
+    (message.first()).is_some_and(|header| matches!(header & TYPE_MASK, PING | RESPONSE))
+}
+
 /// Whether `message` is exchanged only between neighbors, which list each other as members.
 pub(super) fn is_between_neighbors(message: &[u8]) -> bool {
     message.first() == Some(&(REQUEST | Service::Summaries as u8))

@@ -27,6 +27,8 @@ pub enum Service {
     /// Free for protocols that the lab injects.
     Extension = 8,
     Log = 9,
+    /// The only service that a box of another zone gets. It has only streams.
+    Gateway = 10,
 }
 
 impl Service {
@@ -41,6 +43,7 @@ impl Service {
         Self::Status,
         Self::Extension,
         Self::Log,
+        Self::Gateway,
     ];
 
     pub(super) fn from_code(service_code: u8) -> Option<Self> {
@@ -50,7 +53,7 @@ impl Service {
     }
 }
 
-pub(super) const SERVICE_COUNT: usize = Service::Log as usize + 1;
+pub(super) const SERVICE_COUNT: usize = Service::Gateway as usize + 1;
 
 /// One bounded queue per service. It buffers from the start, before the service takes its receiver.
 pub(super) struct ServiceQueues<Item> {
@@ -96,6 +99,11 @@ pub trait PeerDirectory: Send + Sync {
     /// drops those messages and responses, and refuses streams in both directions.
     fn may_serve(&self, _peer: &NodeId, _service: Service) -> bool {
         true
+    }
+
+    /// Whether `peer` is a box of another zone. Its datagrams are dropped, and prove no contact.
+    fn is_foreign_peer(&self, _peer: &NodeId) -> bool {
+        false
     }
 
     /// The listed address. The transport prefers the source of a peer's last authenticated packet.

@@ -28,6 +28,7 @@ mod sparse_groups;
 mod template_import;
 mod template_lookup;
 mod traffic;
+mod zones;
 
 use bytes::Bytes;
 use cluster::{

@@ -314,7 +314,10 @@ fn old_card_that_names_only_itself_is_not_current_at_once() {
     run_simulation(async {
         let mut cluster = Cluster::start(LinkConfig::flat(6), 2).await;
         let (mesh, members) = (&cluster.meshes[1], vec![cluster.get_id(1)]);
-        let set = cluster.operator.sign_set(&members, SetPhase::Complete, &[]);
+        let set =
+            cluster
+                .operator
+                .sign_set(kvmesh_log::ZoneId::FIRST, &members, SetPhase::Complete, &[]);
         mesh.send_request(Request::Transfer(members)).await.unwrap();
         let change = (&Change::from(set.unwrap())).into();
         mesh.send_request(Request::Submit { change, base: None })

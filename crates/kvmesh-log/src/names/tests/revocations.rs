@@ -13,6 +13,7 @@ fn set_membership(register: &mut Register, is_member: bool) {
         address: ([127, 0, 0, 1], 1).into(),
         fingerprint: Default::default(),
         invitation: PublicKey::default(),
+        zone: crate::ZoneId::FIRST,
         protocol_version: 2,
     };
     register.set_members(is_member.then(|| Arc::new(member)).into_iter().collect());

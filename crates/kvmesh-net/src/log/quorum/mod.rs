@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
+use kvmesh_log::EntryId;
 use kvmesh_log::quorum::{ActiveSets, Goal, NoQuorum};
 use kvmesh_log::sync::PeerState;
-use kvmesh_log::{EntryId, ZoneId};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -34,7 +34,7 @@ pub struct ReadOutcome {
 
 impl Log {
     pub fn get_active_sets(&self) -> ActiveSets {
-        self.read(|register| ActiveSets::from_register(register, ZoneId::FIRST))
+        self.read(|register| ActiveSets::from_register(register, self.zone()))
     }
 
     /// Resolves once this box has every entry that was confirmed before the call. An urgent read

@@ -57,6 +57,23 @@ impl ChangeTarget for Mesh {
             }
             Request::Transfer(members) => self.transfer_log(members).await?,
             Request::HandOver(proposal_id) => self.hand_over(proposal_id).await?,
+            Request::IdentifyGateways => {
+                return Ok(Response::Gateways(
+                    self.gateway().identify_local_gateways().await,
+                ));
+            }
+            Request::FindRoute { zone, excluded_ids } => {
+                let route = self.gateway().find_route(zone, &excluded_ids).await?;
+                return Ok(Response::Route(route));
+            }
+            Request::Forward { route, request } => {
+                return self.gateway().forward_request(route, request).await;
+            }
+            Request::ViewStatus(query) => {
+                return Ok(Response::Blob(Some(
+                    self.gateway().view_status(query).await?,
+                )));
+            }
         }
         Ok(Response::Done)
     }
@@ -111,6 +128,8 @@ impl Mesh {
         missing_blobs.retain(|blob| !self.log().has_blob(blob));
         Response::Snapshot {
             operator: self.operator_key(),
+            zone: self.log().zone(),
+            join_addresses: self.inner.join_addresses.clone(),
             members_view: self.export_view(),
             entries,
             missing_blobs,

@@ -1,0 +1,77 @@
+//! A box's part in joining its zone to the others. Gateways exchange the site-wide entries of the
+//! log, and forward the requests of the operator's commands. See journal/zones.md.
+
+mod exchange;
+mod forwarding;
+mod messages;
+mod peers;
+mod server;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kvmesh_log::ZoneId;
+use kvmesh_log::zones::{Zone, list_zones};
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+
+use crate::mesh::Mesh;
+pub(crate) use peers::ZoneBoundary;
+
+const STATUS_QUEUE_CAPACITY: usize = 16;
+
+/// The payload of a [`crate::operator::Request::ViewStatus`], and the sender of its response.
+pub type StatusRequest = (Bytes, oneshot::Sender<Bytes>);
+
+pub(crate) struct GatewayState {
+    boundary: Arc<ZoneBoundary>,
+    status_requests: Mutex<Option<mpsc::Sender<StatusRequest>>>,
+}
+
+impl GatewayState {
+    pub fn new(boundary: Arc<ZoneBoundary>) -> Arc<Self> {
+        Arc::new(Self {
+            boundary,
+            status_requests: Mutex::default(),
+        })
+    }
+}
+
+#[derive(Clone)]
+pub struct Gateway {
+    pub(crate) mesh: Mesh,
+    pub(crate) state: Arc<GatewayState>,
+}
+
+impl Gateway {
+    /// Every box serves requests, because a new gateway learns only from them that it is one.
+    pub(crate) fn start(self, platform: &kvmesh_platform::Platform) {
+        platform.spawn(self.clone().serve_streams());
+        platform.spawn(self.run_exchanges(platform.clone()));
+    }
+
+    /// Returns the site's zones in name order, or nothing for a site that never had a second.
+    pub fn list_zones(&self) -> Vec<(ZoneId, Zone)> {
+        self.mesh.log().read(list_zones)
+    }
+
+    /// Returns the requests for this zone's status. Until this call, they fail.
+    pub fn receive_status_requests(&self) -> mpsc::Receiver<StatusRequest> {
+        let (sender, receiver) = mpsc::channel(STATUS_QUEUE_CAPACITY);
+        *self.state.status_requests.lock() = Some(sender);
+        receiver
+    }
+
+    fn get_zone(&self, id: ZoneId) -> Option<Zone> {
+        (self.mesh.log()).read(|register| Zone::from_register(register, id))
+    }
+
+    fn get_local_zone_id(&self) -> ZoneId {
+        self.mesh.log().zone()
+    }
+
+    fn is_listed(&self) -> bool {
+        let zone = self.get_zone(self.get_local_zone_id());
+        zone.is_some_and(|zone| zone.has_gateway(&self.mesh.local_id()))
+    }
+}

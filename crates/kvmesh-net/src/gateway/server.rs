@@ -1,0 +1,116 @@
+//! Answers the calls of other gateways, and of members whose commands need another zone.
+
+use std::pin::pin;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::{FuturesUnordered, StreamExt};
+use kvmesh_core::codec::{decode, encode};
+use kvmesh_core::identity::NodeId;
+use tokio::time::timeout;
+
+use super::Gateway;
+use super::messages::{
+    CALL_TIMEOUT, KEEP_ALIVE_INTERVAL, MAX_REQUEST_BYTES, Message, STALL_TIMEOUT,
+};
+use crate::operator::{ChangeError, ChangeTarget, Request, Response};
+use crate::transport::{Service, Stream};
+
+/// Bounds the memory of the requests. Further streams are reset.
+const MAX_CALL_COUNT: usize = 48;
+
+impl Gateway {
+    pub(super) async fn serve_streams(self) {
+        let mut streams = self.mesh.transport().accept_streams(Service::Gateway);
+        let mut calls = FuturesUnordered::<BoxFuture<()>>::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(()) = calls.next() => {}
+                stream = streams.recv() => match stream {
+                    Some(stream) if calls.len() < MAX_CALL_COUNT => {
+                        calls.push(Box::pin(async { _ = self.serve_call(stream).await }));
+                    }
+                    Some(_) => {}
+                    None => return,
+                },
+            }
+        }
+    }
+
+    async fn serve_call(&self, mut stream: Stream) -> Option<()> {
+        let read = stream.read_frame(MAX_REQUEST_BYTES, STALL_TIMEOUT);
+        let message = decode(&timeout(CALL_TIMEOUT, read).await.ok()?.ok()??).ok()?;
+        // It may write to flash, so it runs to its end even if the stream fails.
+        let mut answer = pin!(self.answer_message(stream.peer(), message));
+        let response = loop {
+            match timeout(KEEP_ALIVE_INTERVAL, &mut answer).await {
+                Ok(response) => break response,
+                Err(_) => _ = stream.write_frame(Bytes::new()).await,
+            }
+        };
+        let send_response = async {
+            stream.write_frame(response.into()).await?;
+            stream.finish().await
+        };
+        timeout(CALL_TIMEOUT, send_response).await.ok()?.ok()
+    }
+
+    async fn answer_message(&self, peer: NodeId, message: Message) -> Vec<u8> {
+        match message {
+            Message::Compare(digest) => {
+                let inventory = self.create_inventory();
+                let is_equal = digest.is_some() && digest == inventory.compute_digest();
+                encode(&Ok::<_, ChangeError>((!is_equal).then_some(inventory)))
+            }
+            Message::Store(change) => encode(&self.store_change(change).await),
+            Message::Fetch(mut inventory) => encode(&match self.authorize_gateway(&peer).await {
+                Ok(()) => Ok(self.collect_batch(&mut inventory).await),
+                Err(error) => Err(error),
+            }),
+            Message::Command(request) => encode(&self.answer_command(peer, request).await),
+        }
+    }
+
+    async fn answer_command(
+        &self,
+        peer: NodeId,
+        request: Request,
+    ) -> Result<Response, ChangeError> {
+        let is_relay = self.is_listed() && self.mesh.get_member(&peer).is_some();
+        match request {
+            Request::FindRoute { zone, excluded_ids } if is_relay => {
+                let result = self.find_direct_route(zone, &excluded_ids).await;
+                result.map(Response::Route)
+            }
+            Request::Forward { route, request }
+                if is_relay && route.relay_id == self.mesh.local_id() =>
+            {
+                self.forward_request(route, request).await
+            }
+            Request::FindRoute { .. } | Request::Forward { .. } => Err(ChangeError::Refused(
+                format!("the box {:?} is not a gateway", self.mesh.local_id()),
+            )),
+            request => {
+                self.authorize_gateway(&peer).await?;
+                self.mesh.send_request(request).await
+            }
+        }
+    }
+
+    /// Fails unless `peer` is a listed gateway of another zone.
+    async fn authorize_gateway(&self, peer: &NodeId) -> Result<(), ChangeError> {
+        let is_listed = || {
+            let foreign_peer = self.state.boundary.get_peer(peer);
+            let zone = foreign_peer.and_then(|foreign_peer| self.get_zone(foreign_peer.zone));
+            zone.is_some_and(|zone| zone.has_gateway(peer))
+        };
+        if is_listed() {
+            // An old card could list a gateway that was revoked since.
+            self.mesh.currency().check_currency(false).await;
+        }
+        is_listed().then_some(()).ok_or_else(|| {
+            ChangeError::Refused(format!("its gateway does not list {peer:?} as a gateway"))
+        })
+    }
+}

@@ -1,0 +1,287 @@
+//! Reaches the other zones of a site, and keeps the directory of their gateways up to date.
+
+use std::fmt;
+use std::net::SocketAddr;
+
+use futures::stream::{self, StreamExt};
+use kvmesh_core::codec::encode;
+use kvmesh_core::identity::{NodeId, PublicKey};
+use kvmesh_log::zones::{MAX_GATEWAY_COUNT, MAX_ZONE_COUNT, Zone, list_zones, sign_zone};
+use kvmesh_log::{Change, Register, ZoneId};
+
+use super::Operator;
+use super::protocol::{ChangeError, ChangeTarget, Request, Response, Route};
+use super::requests::{Snapshot, create_type_error, fetch_snapshot};
+
+/// The zones that a command works on at once. Each takes one stream of a gateway's connection.
+pub const MAX_CONCURRENT_ZONE_COUNT: usize = 16;
+
+/// A gateway of another zone, through the box `target`.
+pub struct ZoneTarget<'a, T> {
+    pub target: &'a T,
+    pub route: Route,
+}
+
+impl<T: ChangeTarget> ChangeTarget for ZoneTarget<'_, T> {
+    async fn send_request(&self, request: Request) -> Result<Response, ChangeError> {
+        let request = self.route.wrap_request(&request);
+        self.target.send_request(request).await
+    }
+}
+
+impl Route {
+    pub fn wrap_request(self, request: &Request) -> Request {
+        Request::Forward {
+            route: self,
+            request: encode(request).into(),
+        }
+    }
+}
+
+/// Returns a route from `target` to `zone` that avoids the boxes `excluded_ids`.
+pub async fn find_route(
+    target: &impl ChangeTarget,
+    zone: ZoneId,
+    excluded_ids: &[NodeId],
+) -> Result<Route, ChangeError> {
+    let excluded_ids = excluded_ids.to_vec();
+    match (target.send_request(Request::FindRoute { zone, excluded_ids })).await? {
+        Response::Route(route) => Ok(route),
+        _ => Err(create_type_error()),
+    }
+}
+
+/// Returns the members that respond at the addresses of the gateways of `target`'s own zone.
+pub async fn identify_gateways(
+    target: &impl ChangeTarget,
+) -> Result<Vec<(SocketAddr, NodeId)>, ChangeError> {
+    match target.send_request(Request::IdentifyGateways).await? {
+        Response::Gateways(gateways) => Ok(gateways),
+        _ => Err(create_type_error()),
+    }
+}
+
+/// A zone that has not confirmed a change.
+#[derive(Debug)]
+pub struct ZoneFailure {
+    pub zone: Zone,
+    pub cause: String,
+}
+
+impl fmt::Display for ZoneFailure {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}: {}", self.zone.name, self.cause)
+    }
+}
+
+/// Fails if one of the zones is linked. The boxes of any other do not claim to be current.
+pub fn check_zone_failures(failures: &[ZoneFailure]) -> Result<(), ChangeError> {
+    let failures = failures.iter().filter(|failure| failure.zone.is_linked);
+    match failures
+        .map(|failure| format!("\n  {failure}"))
+        .collect::<String>()
+    {
+        lines if lines.is_empty() => Ok(()),
+        lines => Err(ChangeError::Unconfirmed(format!(
+            "these zones have not confirmed it, and get it once a gateway reaches them; repeat the command then:{lines}"
+        ))),
+    }
+}
+
+/// Returns the zones beside `local_zone` that may have boxes.
+pub fn list_other_zones(register: &Register, local_zone: ZoneId) -> Vec<(ZoneId, Zone)> {
+    let mut zones = list_zones(register);
+    zones.retain(|(id, zone)| *id != local_zone && (zone.is_linked || !zone.gateways.is_empty()));
+    zones
+}
+
+impl Operator {
+    /// Signs the entries that add the zone `name`, or that confirm it again if it exists. The first
+    /// zone of a site gets the box of `snapshot` and its join addresses as gateways.
+    pub fn sign_new_zone(
+        &self,
+        snapshot: &Snapshot,
+        register: &Register,
+        name: &str,
+        addresses: &[SocketAddr],
+    ) -> Result<Change, ChangeError> {
+        let (id, zones) = (ZoneId::from_name(name), list_zones(register));
+        let mut zone = Zone::from_register(register, id).unwrap_or_else(|| Zone {
+            name: name.to_owned(),
+            ..Zone::default()
+        });
+        if id == ZoneId::FIRST || zone.name != name {
+            let other_name = if id == ZoneId::FIRST {
+                ZoneId::FIRST_NAME
+            } else {
+                &zone.name
+            };
+            return Err(ChangeError::Refused(format!(
+                "the site already has the zone {other_name:?}; choose another name than {name:?}"
+            )));
+        }
+        if zones.len() >= MAX_ZONE_COUNT && zones.iter().all(|(other, _)| *other != id) {
+            return Err(ChangeError::Refused(format!(
+                "the site has {MAX_ZONE_COUNT} zones, which is the limit"
+            )));
+        }
+        if !addresses.is_empty() {
+            zone.set_addresses(addresses);
+        }
+        let mut change = self.sign_zone_change(register, id, Some(zone))?;
+        if snapshot.zone == ZoneId::FIRST {
+            let first_zone = Zone::from_register(register, ZoneId::FIRST);
+            let first_zone = first_zone.unwrap_or_else(|| create_first_zone(snapshot));
+            let first_change = self.sign_zone_change(register, ZoneId::FIRST, Some(first_zone))?;
+            change.entries.extend(first_change.entries);
+        }
+        Ok(change)
+    }
+
+    /// Returns the entries with which the directory has `zone`: the present ones, if they do.
+    pub fn sign_zone_change(
+        &self,
+        register: &Register,
+        id: ZoneId,
+        zone: Option<Zone>,
+    ) -> Result<Change, ChangeError> {
+        if Zone::from_register(register, id) == zone {
+            return Ok(Change {
+                entries: register.list_heads(&kvmesh_log::Key::Zone(id)).to_vec(),
+                ..Change::default()
+            });
+        }
+        let entry = sign_zone(self.key_pair(), register, id, zone);
+        Ok(entry.map_err(ChangeError::create_refusal)?.into())
+    }
+
+    /// Returns the change that lists the present gateways of the zone of `target`, if one is needed.
+    /// It links the zone, so call it once that has a quorum with the site's log.
+    pub async fn plan_gateway_update(
+        &self,
+        target: &impl ChangeTarget,
+    ) -> Result<Option<Change>, ChangeError> {
+        let snapshot = fetch_snapshot(target).await?;
+        let Some(previous) = Zone::from_register(&snapshot.register, snapshot.zone) else {
+            return Ok(None);
+        };
+        let (view, mut zone) = (&snapshot.members_view, previous.clone());
+        for (address, id) in identify_gateways(target).await? {
+            let gateway = (zone.gateways.iter_mut()).find(|gateway| gateway.address == address);
+            if let Some(gateway) = gateway.filter(|_| !previous.excluded_ids.contains(&id)) {
+                gateway.id = Some(id);
+                zone.is_linked = true;
+            }
+        }
+        let revoked_ids = view.get_revoked_boxes();
+        for id in previous
+            .iter_gateway_ids()
+            .filter(|id| revoked_ids.contains(id))
+        {
+            zone.exclude_box(id);
+        }
+        // The only gateway that responds may be one of a closed invitation, but it is listed now.
+        zone.invitations.retain(|id| !view.is_invitation_closed(id));
+        (zone != previous)
+            .then(|| self.sign_zone_change(&snapshot.register, snapshot.zone, Some(zone)))
+            .transpose()
+    }
+
+    /// Confirms the site-wide `change` in every zone, first in that of `target`, and updates their
+    /// quorums and gateways.
+    pub async fn submit_site_change(
+        &self,
+        target: &impl ChangeTarget,
+        change: &Change,
+    ) -> Result<(), ChangeError> {
+        self.submit_change(target, change, None).await?;
+        let snapshot = fetch_snapshot(target).await?;
+        if list_zones(&snapshot.register).is_empty() {
+            return Ok(());
+        }
+        let mut change = change.select_site_wide_part();
+        if let Some(update) = self.plan_gateway_update(target).await? {
+            self.submit_change(target, &update, None).await?;
+            change.entries.extend(update.entries);
+        }
+        let (updates, failures) = self.submit_to_other_zones(target, &change).await?;
+        if !updates.entries.is_empty() {
+            self.submit_change(target, &updates, None).await?;
+            self.submit_to_other_zones(target, &updates).await?;
+        }
+        check_zone_failures(&failures)
+    }
+
+    /// Also returns the updates of the zones' gateways, which are not submitted yet.
+    async fn submit_to_other_zones(
+        &self,
+        target: &impl ChangeTarget,
+        change: &Change,
+    ) -> Result<(Change, Vec<ZoneFailure>), ChangeError> {
+        let snapshot = fetch_snapshot(target).await?;
+        let submit_to_zone = |(id, zone): (ZoneId, Zone)| async move {
+            let submit = async {
+                let route = find_route(target, id, &[]).await?;
+                let gateway = ZoneTarget { target, route };
+                self.submit_change(&gateway, change, None).await?;
+                self.plan_gateway_update(&gateway).await
+            };
+            submit.await.map_err(|error| ZoneFailure {
+                zone,
+                cause: error.to_string(),
+            })
+        };
+        let zones = list_other_zones(&snapshot.register, snapshot.zone);
+        let submissions: Vec<_> = zones.into_iter().map(submit_to_zone).collect();
+        let results = stream::iter(submissions).buffered(MAX_CONCURRENT_ZONE_COUNT);
+        let (mut updates, mut failures) = (Change::default(), Vec::new());
+        for result in results.collect::<Vec<_>>().await {
+            match result {
+                Ok(update) => updates.entries.extend(update.unwrap_or_default().entries),
+                Err(failure) => failures.push(failure),
+            }
+        }
+        Ok((updates, failures))
+    }
+
+    /// Adds the zone `name`, whose gateways enrol with `invitation`, without prompts or a replica.
+    pub async fn add_zone(
+        &self,
+        target: &impl ChangeTarget,
+        name: &str,
+        addresses: &[SocketAddr],
+        invitation: PublicKey,
+    ) -> Result<(), ChangeError> {
+        let snapshot = self.read_snapshot(target).await?;
+        let (id, mut register) = (ZoneId::from_name(name), snapshot.register.clone());
+        let mut change = self.sign_new_zone(&snapshot, &register, name, addresses)?;
+        register.extend(change.entries.iter().cloned());
+        let mut zone = Zone::from_register(&register, id).expect("the zone was added");
+        zone.add_invitation(invitation);
+        (change.entries).extend(self.sign_zone_change(&register, id, Some(zone))?.entries);
+        self.submit_site_change(target, &change).await
+    }
+}
+
+fn create_first_zone(snapshot: &Snapshot) -> Zone {
+    let view = &snapshot.members_view;
+    let members = view.get_members();
+    let own_member = members.iter().find(|member| member.id == view.box_id);
+    let mut addresses = Vec::from_iter(own_member.map(|member| member.address));
+    addresses.extend(&snapshot.join_addresses);
+    addresses.retain(|address| !address.ip().is_unspecified());
+    let mut zone = Zone {
+        name: ZoneId::FIRST_NAME.to_owned(),
+        is_linked: true,
+        ..Zone::default()
+    };
+    zone.set_addresses(&addresses);
+    zone.gateways.truncate(MAX_GATEWAY_COUNT);
+    for gateway in &mut zone.gateways {
+        let member = members
+            .iter()
+            .find(|member| member.address == gateway.address);
+        gateway.id = member.map(|member| member.id);
+    }
+    zone
+}

@@ -1,0 +1,245 @@
+//! Three zones of four boxes. The first two boxes of each are its gateways.
+
+use std::ops::Range;
+
+use kvmesh_core::digest::Fingerprint;
+use kvmesh_log::zones::Zone;
+use kvmesh_log::{Change, Key, ZoneId};
+use kvmesh_net::mesh::{ChangeError, Credentials, Invitation, Mesh, MeshConfig};
+use kvmesh_net::operator::{Route, ZoneTarget, fetch_snapshot, find_route};
+use kvmesh_sim::{LinkConfig, LinkFault, get_node_address};
+
+use crate::cluster::{
+    Cluster, create_key_pair, create_random_text, has_template_text, run_with_seeds, sleep_seconds,
+};
+
+const ZONE_NAMES: [&str; 3] = ["main", "east", "west"];
+const ZONE_SIZE: usize = 4;
+const BOX_COUNT: usize = ZONE_NAMES.len() * ZONE_SIZE;
+const EAST: Range<usize> = 4..8;
+/// Commands go through this box, which is no gateway.
+const OFFICE: usize = 2;
+
+fn get_zone_id(index: usize) -> ZoneId {
+    ZoneId::from_name(ZONE_NAMES[index / ZONE_SIZE])
+}
+
+fn create_invitation(cluster: &Cluster, index: usize) -> Invitation {
+    let seed = [3 + (index / ZONE_SIZE) as u8; 32];
+    (cluster.operator).create_zone_invitation(seed, get_zone_id(index))
+}
+
+async fn start_mesh(
+    cluster: &Cluster,
+    index: usize,
+    invitation: &Invitation,
+    join_index: usize,
+) -> Mesh {
+    let config = MeshConfig {
+        credentials: Credentials::enrol(invitation, create_key_pair(index), index.to_string()),
+        join_addresses: [join_index, join_index + 1].map(get_node_address).into(),
+        fingerprint: Fingerprint::default(),
+    };
+    let platform = cluster.network.start_node(index);
+    Mesh::start(&platform, config).await.unwrap()
+}
+
+async fn start_zone_box(cluster: &mut Cluster, index: usize) {
+    let invitation = create_invitation(cluster, index);
+    let mesh = start_mesh(cluster, index, &invitation, index - index % ZONE_SIZE).await;
+    cluster
+        .meshes
+        .splice(index..cluster.meshes.len().min(index + 1), [mesh]);
+}
+
+/// The first zone has published "first". No command has reached the others.
+async fn start_unlinked_site(seed: u64) -> Cluster {
+    let config = LinkConfig {
+        seed,
+        loss: 0.02,
+        ..LinkConfig::flat(BOX_COUNT + 1)
+    };
+    let mut cluster = Cluster::start(config, 0).await;
+    for index in 0..ZONE_SIZE {
+        start_zone_box(&mut cluster, index).await;
+    }
+    let is_formed = |mesh: &Mesh| mesh.get_members().len() == ZONE_SIZE;
+    cluster.wait_until(0..ZONE_SIZE, 60, is_formed).await;
+    cluster.publish_template(OFFICE, "first").await.unwrap();
+    for index in [4, 8] {
+        let (name, id) = (
+            ZONE_NAMES[index / ZONE_SIZE],
+            create_invitation(&cluster, index).id(),
+        );
+        let addresses = [index, index + 1].map(get_node_address);
+        let addition = (cluster.operator).add_zone(&cluster.meshes[0], name, &addresses, id);
+        addition.await.unwrap();
+    }
+    for index in ZONE_SIZE..BOX_COUNT {
+        start_zone_box(&mut cluster, index).await;
+    }
+    cluster.wait_until(0..BOX_COUNT, 60, is_formed).await;
+    cluster
+}
+
+async fn start_site(seed: u64) -> Cluster {
+    let cluster = start_unlinked_site(seed).await;
+    cluster.publish_template(OFFICE, "second").await.unwrap();
+    wait_for_text(&cluster, 0..BOX_COUNT, "second").await;
+    cluster
+}
+
+async fn wait_for_text(cluster: &Cluster, indices: impl IntoIterator<Item = usize>, text: &str) {
+    (cluster.wait_until(indices, 60, |mesh| has_template_text(mesh, text))).await;
+}
+
+fn get_east_zone(mesh: &Mesh) -> Zone {
+    let read_zone = |register: &_| Zone::from_register(register, get_zone_id(EAST.start));
+    mesh.log().read(read_zone).unwrap()
+}
+
+#[test]
+fn new_zone_gets_the_templates_but_is_current_only_after_a_command() {
+    run_with_seeds(async |seed| {
+        let cluster = start_unlinked_site(seed).await;
+        wait_for_text(&cluster, 0..BOX_COUNT, "first").await;
+        let currency = cluster.meshes[7].currency();
+        currency.wait_until_current().await;
+        assert!(!currency.is_current());
+        cluster.publish_template(OFFICE, "second").await.unwrap();
+        sleep_seconds(10).await;
+        currency.check_currency(true).await;
+        assert!(currency.is_current());
+    });
+}
+
+#[test]
+fn confirmed_edit_is_on_the_flash_of_every_zone_and_nothing_else_is_shared() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_site(seed).await;
+        let text = create_random_text(60_000);
+        cluster.publish_template(11, &text).await.unwrap();
+        (0..BOX_COUNT).for_each(|index| cluster.network.power_off_node(index));
+        let mut copy_counts = [0; 3];
+        for index in 0..BOX_COUNT {
+            start_zone_box(&mut cluster, index).await;
+            let mesh = &cluster.meshes[index];
+            copy_counts[index / ZONE_SIZE] += usize::from(has_template_text(mesh, &text));
+            let mut keys: Vec<_> = mesh.log().read(|log| log.iter_keys(..).copied().collect());
+            keys.retain(|key| !key.is_site_wide());
+            assert_eq!(keys, [Key::Quorum(get_zone_id(index))]);
+            assert_eq!(mesh.get_members().len(), ZONE_SIZE);
+            cluster.network.power_off_node(index);
+        }
+        assert!(
+            copy_counts.iter().all(|count| *count >= 3),
+            "{copy_counts:?}"
+        );
+    });
+}
+
+#[test]
+fn gateways_are_the_origins_in_the_other_zones() {
+    run_with_seeds(async |seed| {
+        let cluster = start_site(seed).await;
+        sleep_seconds(10).await;
+        for (index, origins) in [(3, &[OFFICE][..]), (7, &[4, 5]), (11, &[8, 9])] {
+            let expected: Vec<_> = origins.iter().map(|index| cluster.get_id(*index)).collect();
+            let templates = cluster.meshes[index].get_published_templates();
+            assert_eq!(templates[0].trusted_boxes, expected);
+        }
+    });
+}
+
+#[test]
+fn zone_without_its_cable_stays_current_is_reported_and_catches_up() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_site(seed).await;
+        (cluster.network).apply_fault(&LinkFault::Partition(EAST.collect()));
+        let result = cluster.publish_template(OFFICE, "third").await;
+        assert!(
+            matches!(&result, Err(ChangeError::Unconfirmed(cause)) if cause.contains("east:") && !cause.contains("west")),
+            "{result:?}"
+        );
+        wait_for_text(&cluster, (0..4).chain(8..12), "third").await;
+        sleep_seconds(300).await;
+        for index in EAST {
+            let mesh = &cluster.meshes[index];
+            mesh.currency().wait_until_current().await;
+            assert!(mesh.currency().is_current() && has_template_text(mesh, "second"));
+        }
+        // Its own edits reach the others too.
+        let edit = (cluster.operator).publish_template(&cluster.meshes[6], "garden", "weeds");
+        assert!(matches!(edit.await, Err(ChangeError::Unconfirmed(_))));
+        for index in [0, 4, 9] {
+            cluster.network.power_off_node(index);
+        }
+        start_zone_box(&mut cluster, 0).await;
+        cluster.network.apply_fault(&LinkFault::Heal);
+        for text in ["third", "weeds"] {
+            let indices = (0..BOX_COUNT).filter(|index| ![4, 9].contains(index));
+            wait_for_text(&cluster, indices, text).await;
+        }
+        cluster.publish_template(OFFICE, "fourth").await.unwrap();
+    });
+}
+
+#[test]
+fn excluded_gateway_gets_no_text_from_other_zones() {
+    run_with_seeds(async |seed| {
+        let cluster = start_site(seed).await;
+        let (operator, office) = (&cluster.operator, &cluster.meshes[OFFICE]);
+        let (zone_id, revoked_id) = (get_zone_id(EAST.start), cluster.get_id(4));
+        let mut zone = get_east_zone(office);
+        zone.exclude_box(revoked_id);
+        let register = fetch_snapshot(office).await.unwrap().register;
+        let change = operator
+            .sign_zone_change(&register, zone_id, Some(zone))
+            .unwrap();
+        operator.submit_change(office, &change, None).await.unwrap();
+        let route = find_route(office, zone_id, &[revoked_id]).await.unwrap();
+        let revocation = Change::from(operator.sign_revocation(revoked_id).unwrap());
+        let gateway = ZoneTarget {
+            target: office,
+            route,
+        };
+        operator
+            .submit_change(&gateway, &revocation, None)
+            .await
+            .unwrap();
+        operator.submit_site_change(office, &change).await.unwrap();
+
+        cluster.publish_template(OFFICE, "third").await.unwrap();
+        sleep_seconds(300).await;
+        assert!(!has_template_text(&cluster.meshes[4], "third"));
+        assert!(has_template_text(&cluster.meshes[7], "third"));
+        assert!(!cluster.meshes[0].is_revoked(&revoked_id));
+        // Neither it nor an ordinary member can read another zone.
+        for index in [4, 6] {
+            let relay_id = cluster.get_id(index);
+            let route = Route {
+                zone: ZoneId::FIRST,
+                relay_id,
+                gateway_id: cluster.get_id(0),
+            };
+            let target = ZoneTarget {
+                target: &cluster.meshes[index],
+                route,
+            };
+            assert!(fetch_snapshot(&target).await.is_err());
+        }
+    });
+}
+
+#[test]
+fn box_with_the_join_address_of_another_zone_is_not_admitted() {
+    run_with_seeds(async |seed| {
+        let cluster = start_site(seed).await;
+        let invitation = create_invitation(&cluster, EAST.start);
+        let mesh = start_mesh(&cluster, BOX_COUNT, &invitation, 0).await;
+        sleep_seconds(300).await;
+        assert_eq!(mesh.get_members().len(), 1);
+        assert!(mesh.log().read(|register| register.is_empty()));
+        assert_eq!(cluster.meshes[0].get_members().len(), ZONE_SIZE);
+    });
+}
