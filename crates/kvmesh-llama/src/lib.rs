@@ -14,6 +14,7 @@ mod plain_text;
 mod probe;
 mod python_json;
 mod sampler;
+mod sampler_chain;
 mod scorer;
 mod session;
 mod special_tokens;

@@ -1,6 +1,5 @@
 //! Token selection, optionally constrained by a grammar.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kvmesh_core::Token;
@@ -8,12 +7,12 @@ use kvmesh_engine::EngineError::{self, Internal};
 use kvmesh_engine::{GeneratedToken, OutputFormat, Sampling};
 use kvmesh_schema::{Grammar, TokenSampler};
 
-use crate::ffi::{SamplerChain, Weights};
+use crate::ffi::Weights;
+use crate::sampler_chain::SamplerChain;
 
 pub struct Sampler {
     weights: Arc<Weights>,
     chain: SamplerChain,
-    logit_bias: BTreeMap<Token, f32>,
     /// Sorted.
     suppressed_tokens: Vec<Token>,
     grammar: Option<Grammar>,
@@ -32,8 +31,7 @@ impl Sampler {
         suppressed_tokens.sort_unstable();
         Ok(Self {
             weights,
-            chain: SamplerChain::new(sampling, vocabulary_size),
-            logit_bias: sampling.logit_bias.clone(),
+            chain: SamplerChain::new(sampling),
             suppressed_tokens,
             grammar,
         })
@@ -41,13 +39,13 @@ impl Sampler {
 
     /// Returns `None` at the end of the answer.
     pub fn sample_token(&mut self, logits: &[f32]) -> Result<Option<GeneratedToken>, EngineError> {
-        if logits.iter().any(|logit| logit.is_nan()) {
+        // Unlike `any`, `fold` has no early exit and is vectorized.
+        if (logits.iter()).fold(false, |has_nan, logit| has_nan | logit.is_nan()) {
             return Err(Internal("the logits contain NaN".into()));
         }
         let mut distribution = Distribution {
             weights: &self.weights,
             chain: &mut self.chain,
-            logit_bias: &self.logit_bias,
             suppressed_tokens: &self.suppressed_tokens,
             logits,
         };
@@ -78,7 +76,6 @@ impl Sampler {
 struct Distribution<'a> {
     weights: &'a Weights,
     chain: &'a mut SamplerChain,
-    logit_bias: &'a BTreeMap<Token, f32>,
     suppressed_tokens: &'a [Token],
     logits: &'a [f32],
 }
@@ -93,17 +90,11 @@ impl TokenSampler for Distribution<'_> {
     }
 
     fn sample_token(&mut self, candidates: Option<&[Token]>) -> Result<Token, EngineError> {
-        let attach_logit = |token: Token| {
-            let bias = self.logit_bias.get(&token).unwrap_or(&0.0);
-            let is_suppressed = self.suppressed_tokens.binary_search(&token).is_ok();
-            (!is_suppressed).then(|| (token, self.logits[token as usize] + bias))
-        };
-        let all_tokens = 0..self.logits.len() as Token;
+        let is_allowed = |token: &Token| self.suppressed_tokens.binary_search(token).is_err();
+        let (chain, logits) = (&mut *self.chain, self.logits);
         let token = match candidates {
-            Some(tokens) => self
-                .chain
-                .select_token(tokens.iter().copied().filter_map(attach_logit)),
-            None => self.chain.select_token(all_tokens.filter_map(attach_logit)),
+            Some(tokens) => chain.select_token(logits, tokens.iter().copied().filter(is_allowed)),
+            None => chain.select_token(logits, (0..logits.len() as Token).filter(is_allowed)),
         };
         token.ok_or_else(|| Internal("no token can be sampled".into()))
     }

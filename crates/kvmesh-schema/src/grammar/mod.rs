@@ -31,7 +31,7 @@ pub trait TokenSampler {
     /// Returns `None` for a token that ends the answer.
     fn get_token_bytes(&self, token: Token) -> Option<Vec<u8>>;
 
-    /// `candidates` is not empty. `None` stands for all tokens.
+    /// `candidates` is ascending and not empty. `None` stands for all tokens.
     fn sample_token(&mut self, candidates: Option<&[Token]>) -> Result<Token, EngineError>;
 }
 
