@@ -7,7 +7,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use kvmesh_core::Token;
-use kvmesh_core::block::VerifiedSlice;
+use kvmesh_core::block::{SLICE_TOKENS, VerifiedSlice};
 use kvmesh_core::digest::Fingerprint;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
@@ -68,11 +68,30 @@ pub struct ModelMetadata {
 pub enum StateReuse {
     /// At any position, also after generated tokens.
     AnyPosition,
+    /// Likewise, but only whole slices can be exported, imported and copied.
+    WholeSlices,
     /// Only at multiples of `tokens` (a power of two, at most 256), and only from prefilled state.
     /// Every prefill call then starts at such a position, and all but a prompt's last end at one.
     Aligned { tokens: usize, reason: String },
     /// Nowhere: every prompt is prefilled from position 0 in one call.
     Unsupported { reason: String },
+}
+
+impl StateReuse {
+    /// Reusable state ends at a multiple of this.
+    pub fn get_alignment_tokens(&self) -> usize {
+        match self {
+            Self::AnyPosition => 1,
+            Self::WholeSlices => SLICE_TOKENS,
+            Self::Aligned { tokens, .. } => *tokens,
+            Self::Unsupported { .. } => usize::MAX,
+        }
+    }
+
+    /// Whether the state of generated tokens equals that of a prefill.
+    pub fn includes_answers(&self) -> bool {
+        matches!(self, Self::AnyPosition | Self::WholeSlices)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

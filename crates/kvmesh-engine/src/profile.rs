@@ -28,6 +28,9 @@ pub struct EngineProfile {
     pub flash_read_bytes_per_s: Option<f64>,
     /// Whether the next turn of a conversation can reuse the state of the last answer.
     pub reuses_generated_state: bool,
+    /// Whether such an engine's reusable state ends only at the end of a slice.
+    #[serde(default)]
+    pub reuses_whole_slices: bool,
 }
 
 fn get_default_snapshot_tokens() -> usize {
@@ -54,6 +57,7 @@ impl Default for EngineProfile {
             max_snapshot_tokens: MAX_SNAPSHOT_TOKENS,
             flash_read_bytes_per_s: None,
             reuses_generated_state: true,
+            reuses_whole_slices: false,
         }
     }
 }

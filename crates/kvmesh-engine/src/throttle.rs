@@ -12,7 +12,6 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Engine, EngineError, EngineProfile, GeneratedToken, Model, Sampling, Snapshot, StateCopy,
-    StateReuse,
 };
 
 /// The largest timer delay that the next step makes up for. A longer one is a pause of the
@@ -44,11 +43,7 @@ pub fn throttle_model(mut model: Model, profile: &EngineProfile) -> Model {
     let info = &mut model.info;
     info.prefill_tokens_per_s = info.prefill_tokens_per_s.min(prefill_tokens_per_s);
     info.import_s_per_token = info.import_s_per_token.max(profile.import_s_per_token);
-    let step_tokens = match info.state_reuse {
-        StateReuse::AnyPosition => info.prefill_step_tokens,
-        StateReuse::Aligned { tokens, .. } => info.prefill_step_tokens.max(tokens),
-        StateReuse::Unsupported { .. } => usize::MAX,
-    };
+    let step_tokens = (info.prefill_step_tokens).max(info.state_reuse.get_alignment_tokens());
     let pace = Pace {
         prefill_tokens_per_s,
         step_tokens,

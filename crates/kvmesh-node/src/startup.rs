@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::key::{BLOCK_TOKENS, PrivateSalt};
 use kvmesh_core::layout::{KeySpace, LegacyKeys};
-use kvmesh_engine::{Model, ModelInfo, StateReuse};
+use kvmesh_engine::{Model, ModelInfo};
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::neighbors::{NeighborConfig, Neighbors};
 use kvmesh_net::transport::Service;
@@ -449,11 +449,7 @@ fn create_key_space(
     legacy_keys: Option<LegacyKeys>,
     policy: Policy,
 ) -> KeySpace {
-    let engine_alignment = match info.state_reuse {
-        StateReuse::AnyPosition => 1,
-        StateReuse::Aligned { tokens, .. } => tokens,
-        StateReuse::Unsupported { .. } => usize::MAX,
-    };
+    let engine_alignment = info.state_reuse.get_alignment_tokens();
     KeySpace {
         fingerprint: info.fingerprint,
         salt,

@@ -111,7 +111,9 @@ pub fn load_model(config: StandInConfig) -> Model {
     let profile = &config.profile;
     let state_bytes_per_token = profile.state_bytes_per_token;
     let fingerprint = Fingerprint(Digest::compute(&encode(&("kvmesh stand-in 1", versions))).0);
-    let state_reuse = if profile.reuses_generated_state {
+    let state_reuse = if profile.reuses_generated_state && profile.reuses_whole_slices {
+        StateReuse::WholeSlices
+    } else if profile.reuses_generated_state {
         StateReuse::AnyPosition
     } else {
         let reason = "the engine profile excludes the state of generated tokens".into();

@@ -110,7 +110,8 @@ pub async fn calibrate_engine(options: CalibrateOptions) -> Result<ExitCode> {
         snapshot_s_per_token: Some(scale_share(snapshot_share)),
         max_snapshot_tokens: info.max_snapshot_tokens,
         flash_read_bytes_per_s: Some(FLASH_READ_BYTES_PER_S),
-        reuses_generated_state: info.state_reuse == StateReuse::AnyPosition,
+        reuses_generated_state: info.state_reuse.includes_answers(),
+        reuses_whole_slices: info.state_reuse == StateReuse::WholeSlices,
     };
     profile.validate()?;
     write_file(

@@ -90,6 +90,7 @@ fn check_random_splits(
     );
     let alignment = match info.state_reuse {
         StateReuse::AnyPosition => 1,
+        StateReuse::WholeSlices => SLICE_TOKENS,
         StateReuse::Aligned { tokens, .. } => tokens,
         StateReuse::Unsupported { reason } => panic!("state is not reusable: {reason}"),
     };

@@ -12,7 +12,7 @@ use kvmesh_core::block::{
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId};
 use kvmesh_core::layout::{Boundaries, KeySpace, Layout, count_common_tokens};
 use kvmesh_engine::{
-    Engine, EngineError, GeneratedToken, ModelInfo, Sampling, Snapshot, StateReuse,
+    Engine, EngineError, GeneratedToken, ModelInfo, Sampling, Snapshot,
 };
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
@@ -447,7 +447,7 @@ impl EngineSequence {
     }
 
     fn record_appended_token(&mut self, token: Token) {
-        if self.env.model_info.state_reuse == StateReuse::AnyPosition {
+        if self.env.model_info.state_reuse.includes_answers() {
             self.tokens.push(token);
         }
     }

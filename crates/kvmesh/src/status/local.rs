@@ -183,7 +183,7 @@ impl LocalStatus {
             state_bytes_per_token: node.model_info().state_bytes_per_token,
             uncoded_state_reason: node.model_info().uncoded_state_reason.clone(),
             reuse_limitation: match &node.model_info().state_reuse {
-                StateReuse::AnyPosition => None,
+                StateReuse::AnyPosition | StateReuse::WholeSlices => None,
                 StateReuse::Aligned { reason, .. } | StateReuse::Unsupported { reason } => {
                     Some(reason.clone())
                 }
