@@ -119,7 +119,9 @@ pub fn load_model(config: &LlamaConfig) -> Result<Model, LoadError> {
         tracing::info!("state is not coded: {reason}");
     }
     match &info.state_reuse {
-        StateReuse::AnyPosition | StateReuse::WholeSlices | StateReuse::Aligned { tokens: 1, .. } => {}
+        StateReuse::AnyPosition
+        | StateReuse::WholeSlices
+        | StateReuse::Aligned { tokens: 1, .. } => {}
         StateReuse::Aligned { tokens, reason } => {
             tracing::warn!("state is reused only at multiples of {tokens} tokens: {reason}");
         }

@@ -152,8 +152,10 @@ impl PromptRunner {
             sequence.set_sampling(&job.sampling).await?;
         }
         let disk_deferral = job.disk_deferral.take();
-        let tokens = job.layout.tokens();
-        let position = (sequence.get_reusable_prefix()).count_reusable_tokens(&job.layout);
+        let conversation = (suspended.as_ref()).and_then(|sequence| sequence.conversation.clone());
+        let layout = conversation.as_deref().unwrap_or(&job.layout);
+        let tokens = layout.tokens();
+        let position = (sequence.get_reusable_prefix()).count_reusable_tokens(layout);
         let (interrupt, step) = (
             job.cancellation.child_token(),
             Mutex::new((position..position, started_at)),
@@ -168,7 +170,7 @@ impl PromptRunner {
             sources: job.state.sources,
             disk_deferral,
             similar_block: self.household.find_similar_block(&job.layout),
-            ..Prefill::new(&self.prefiller, sequence, &job.layout, goal, &interrupt)
+            ..Prefill::new(&self.prefiller, sequence, layout, goal, &interrupt)
         };
         let snapshot_range = suspended.as_ref().map(SuspendedSequence::token_range);
         if job.buffer.is_open() {

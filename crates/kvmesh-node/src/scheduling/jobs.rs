@@ -83,6 +83,7 @@ impl PromptJob {
         started_at: Instant,
     ) -> Progress {
         let Range { start, end } = snapshot_range.unwrap_or_default();
+        let start = start.min(self.layout.tokens().len());
         let count_missing_tokens = |position: usize| {
             cache.count_missing_tokens(&self.layout, position..start)
                 + cache.count_missing_tokens(

@@ -11,9 +11,7 @@ use kvmesh_core::block::{
 };
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId};
 use kvmesh_core::layout::{Boundaries, KeySpace, Layout, count_common_tokens};
-use kvmesh_engine::{
-    Engine, EngineError, GeneratedToken, ModelInfo, Sampling, Snapshot,
-};
+use kvmesh_engine::{Engine, EngineError, GeneratedToken, ModelInfo, Sampling, Snapshot};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -90,6 +88,8 @@ pub struct SuspendedSequence {
     snapshot: Snapshot,
     tokens: Vec<Token>,
     answer: AnswerTokens,
+    /// Of the prompt and its answer, if the omitted prefix may include tokens of the answer.
+    pub conversation: Option<Arc<Layout>>,
     /// Of the whole sequence, because the snapshot's state was computed from the prefix.
     pub provenance: Provenance,
     fetched_headers: Vec<Arc<AcceptedHeader>>,
@@ -156,8 +156,8 @@ impl EngineSequence {
         !self.is_background && self.cache.count_missing_tokens(&layout, 0..end) >= BLOCK_TOKENS
     }
 
-    /// Suspends the prompt with `layout`. Beyond `max_tokens`, the snapshot omits the prompt's
-    /// leading tokens, and then the answer's last ones.
+    /// Suspends the prompt with `layout`. Beyond `max_tokens`, the snapshot omits the leading
+    /// tokens. If an answer's state is not reusable, it omits that answer's last tokens, never its first.
     pub async fn suspend(
         &mut self,
         layout: &Layout,
@@ -166,7 +166,11 @@ impl EngineSequence {
         let unit = count_min_snapshot_tokens(&self.env.key_space);
         let mut answer = std::mem::take(&mut self.answer);
         let max_end = answer.start_position + max_tokens.saturating_sub(unit);
-        if !answer.tokens.is_empty() && self.engine.token_count() > max_end {
+        let is_oversized = !answer.tokens.is_empty() && self.engine.token_count() > max_end;
+        let conversation = (is_oversized && self.env.model_info.state_reuse.includes_answers())
+            .then(|| Layout::new(&self.env.key_space, self.tokens.clone(), self.boundaries));
+        let layout = conversation.as_ref().unwrap_or(layout);
+        if is_oversized && conversation.is_none() {
             self.truncate(max_end).await?;
             answer.needs_replay = true;
         }
@@ -203,6 +207,7 @@ impl EngineSequence {
             fetched_headers: self.fetched_headers.clone(),
             tokens: self.tokens.clone(),
             answer,
+            conversation: conversation.map(Arc::new),
         })
     }
 
@@ -429,8 +434,10 @@ impl EngineSequence {
             Some(generated) => self.answer.tokens.push(generated.token),
             None => self.answer.tokens.clear(),
         }
-        if let Some(token) = pending_token {
-            self.record_appended_token(token);
+        if self.env.model_info.state_reuse.includes_answers() {
+            let appended_token =
+                pending_token.filter(|_| self.engine.token_count() > self.tokens.len());
+            self.tokens.extend(appended_token);
         }
         Ok(generated)
     }
@@ -442,14 +449,7 @@ impl EngineSequence {
             return Ok(false);
         };
         self.engine.replay_token(token).await?;
-        self.record_appended_token(token);
         Ok(true)
-    }
-
-    fn record_appended_token(&mut self, token: Token) {
-        if self.env.model_info.state_reuse.includes_answers() {
-            self.tokens.push(token);
-        }
     }
 
     pub async fn export_block(&mut self, id: BlockId) -> Result<VerifiedBlock, EngineError> {
