@@ -25,7 +25,6 @@ RUST_TESTS = {
     "P102": "known_issue_transfer_fills_a_fast_link_that_reorders_packets",
     "P115": "known_issue_requests_to_all_boxes_of_a_building_after_a_power_cut_get_the_new_text",
     "P116": "known_issue_starting_box_soon_contacts_its_last_running_neighbors_despite_loss",
-    "P92": "known_issue_commands_interrupt_an_unread_answer_that_exceeds_a_snapshot",
     "P53": "known_issue_first_delta_leaves_a_box_that_begins_to_lose_90_percent_in_a_large_mesh",
 }
 CASES = {

@@ -424,9 +424,10 @@ fn command_interrupts_an_answer_that_exceeds_the_free_snapshot_memory() {
 }
 
 #[test]
-#[should_panic = "a command waited for"]
-fn known_issue_commands_interrupt_an_unread_answer_that_exceeds_a_snapshot() {
+fn commands_interrupt_an_unread_answer_that_exceeds_a_snapshot() {
     let mut settings = Settings::with_realistic_engine();
+    settings.engine.profile.reuses_generated_state = true;
+    settings.engine.profile.reuses_whole_slices = true;
     settings.engine.profile.max_snapshot_tokens = 256;
     run_simulation(async {
         let mesh = TestMesh::start(1, settings).await;
@@ -443,8 +444,10 @@ fn known_issue_commands_interrupt_an_unread_answer_that_exceeds_a_snapshot() {
             }
             max_ttft_s
         };
-        let (_, max_ttft_s) = futures::join!(mesh.ask(0, task), send_commands);
+        let (answer, max_ttft_s) = futures::join!(mesh.ask(0, task), send_commands);
         assert!(max_ttft_s < 1.0, "a command waited for {max_ttft_s} s");
+        // The answer alone takes 50 s, and the commands take about 20 s.
+        assert!(answer.duration_s < 100.0, "{}", answer.duration_s);
     });
 }
 
