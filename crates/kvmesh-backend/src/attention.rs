@@ -1,0 +1,483 @@
+//! Attention with 8-bit operands.
+//!
+//! Positions form aligned segments of 256. Each segment has a softmax of its own, with one scale of
+//! probabilities per 64 positions, and segments are merged in ascending order. A masked position
+//! contributes exactly 0. So neither later tokens nor the division into tasks change a result.
+
+use std::f32::consts::LOG2_E;
+use std::ops::{Add, Range};
+
+use crate::cache::{
+    self, FIRST_VALUE_LINE, GROUP_CHANNELS, GROUP_LINES, KEY_SCALE_LINE, MAX_HEAD_SIZE,
+    SLICE_TOKENS, count_head_lines,
+};
+use crate::math::{COARSE_EXP2, FINE_EXP2, compute_exp2, reduce_lanes, transform_channels};
+use crate::matrix::Activations;
+use crate::model::{AttentionShape, SliceRotations};
+use crate::pool::Pool;
+use crate::products::get_part;
+use crate::quantize::Input;
+use crate::rope::Rotations;
+use crate::simd::{Encoding, LANE_COUNT, Lanes, Line, MAX_TILE_TOKENS, Simd, Vector};
+
+const SEGMENT_SLICES: usize = 16;
+/// The slices whose probabilities share a scale.
+const GROUP_SLICES: usize = 4;
+/// Below every score that `cache::MAX_MAGNITUDE` allows.
+const MASKED_SCORE: f32 = -1e35;
+/// Smaller batches have a task per segment, so that all threads get work.
+const MIN_UNSPLIT_TOKENS: usize = 48;
+
+pub type QueryGroup = Input<4>;
+
+/// Rotates and quantizes the heads of the token at `position`.
+#[inline(always)]
+pub fn quantize_queries<S: Simd>(
+    simd: S,
+    shape: &AttentionShape,
+    rotations: Option<&Rotations>,
+    position: usize,
+    row: &[Lanes],
+    output: &mut [QueryGroup],
+) {
+    let head = &mut [[0.0; LANE_COUNT]; MAX_HEAD_SIZE / LANE_COUNT][..shape.head_size / LANE_COUNT];
+    for (source, groups) in row
+        .chunks(head.len())
+        .zip(output.chunks_mut(head.len() / 4))
+    {
+        head.copy_from_slice(source);
+        if let Some(rotations) = rotations {
+            rotations.rotate_token(simd, position % SLICE_TOKENS, head);
+        }
+        for (channels, group) in head.as_chunks().0.iter().zip(groups) {
+            let mut vectors = load_channels(simd, channels);
+            transform_channels(simd, &mut vectors);
+            group.set_values(simd, vectors);
+            group.scale *= shape.scale * (LOG2_E / GROUP_CHANNELS as f32);
+        }
+    }
+}
+
+#[inline(always)]
+fn load_channels<S: Simd>(simd: S, [a, b, c, d]: &[Lanes; 4]) -> [S::Vector; 4] {
+    [simd.load(a), simd.load(b), simd.load(c), simd.load(d)]
+}
+
+/// One layer's attention for consecutive tokens.
+pub struct Attention<'a> {
+    pub shape: &'a AttentionShape,
+    pub layer: usize,
+    pub positions: Range<usize>,
+    /// By token, head and group of channels.
+    pub queries: &'a [QueryGroup],
+    /// This layer's lines of each complete slice.
+    pub slices: &'a [&'a [Line]],
+    /// The rows and the rotations of each slice of `positions`. A token attends to these for its
+    /// own slice, because the complete slice may be rounded by later tokens' arrival.
+    pub raw_rows: &'a [&'a [Lanes]],
+    pub rotations: &'a [SliceRotations<'a>],
+}
+
+/// The queries of one slice that share a key head, and some of their segments.
+struct Task<'a> {
+    key_head: usize,
+    positions: Range<usize>,
+    segments: Range<usize>,
+    /// A partial result for each token and head: see `merge_partial`.
+    partials: &'a mut [Lanes],
+}
+
+/// Adds a partial result to another. Each has the unnormalized output, and then a vector whose first
+/// lanes are the largest score and the denominator.
+#[inline(always)]
+fn merge_partial<S: Simd>(simd: S, target: &mut [Lanes], source: &[Lanes]) {
+    let last = target.len() - 1;
+    let (old_max, new_max) = (simd.splat(target[last][0]), simd.splat(source[last][0]));
+    let max = old_max.max(new_max);
+    let old_factor = compute_exp2(simd, FINE_EXP2, old_max - max);
+    let new_factor = compute_exp2(simd, FINE_EXP2, new_max - max);
+    for (target, source) in target.iter_mut().zip(source) {
+        *target = (simd
+            .load(source)
+            .mul_add(new_factor, simd.load(target) * old_factor))
+        .to_lanes();
+    }
+    target[last][0] = max.to_lanes()[0];
+}
+
+impl Attention<'_> {
+    fn get_first_visible(&self, position: usize) -> usize {
+        (self.shape.window).map_or(0, |window| (position + 1).saturating_sub(window))
+    }
+
+    fn count_partial_vectors(&self) -> usize {
+        self.shape.head_size / LANE_COUNT + 1
+    }
+
+    fn count_heads_per_key(&self) -> usize {
+        self.shape.head_count / self.shape.key_head_count
+    }
+
+    /// Writes the quantized heads of each token. `buffer` is scratch space.
+    pub fn compute<S: Simd>(
+        &self,
+        simd: S,
+        pool: &mut Pool,
+        buffer: &mut Vec<Line>,
+        output: &mut [Activations],
+    ) {
+        let Range { start, end } = self.positions;
+        let is_split = end - start < MIN_UNSPLIT_TOKENS && pool.thread_count() > 1;
+        let token_vectors = self.count_heads_per_key() * self.count_partial_vectors();
+        // For each slice: its tokens, their segments, and the number of segments per task.
+        let slices = Vec::from_iter((start / SLICE_TOKENS..end.div_ceil(SLICE_TOKENS)).map(
+            |slice| {
+                let positions =
+                    start.max(slice * SLICE_TOKENS)..end.min((slice + 1) * SLICE_TOKENS);
+                let first_slice = self.get_first_visible(positions.start) / SLICE_TOKENS;
+                let segments = first_slice / SEGMENT_SLICES..slice / SEGMENT_SLICES + 1;
+                let task_count = if is_split { segments.len() } else { 1 };
+                (positions, segments, task_count)
+            },
+        ));
+        let key_head_count = self.shape.key_head_count;
+        let token_count: usize = slices
+            .iter()
+            .map(|(positions, _, task_count)| positions.len() * task_count)
+            .sum();
+        buffer.resize(
+            buffer
+                .len()
+                .max(token_count * key_head_count * token_vectors),
+            Line::ZERO,
+        );
+        let (mut partials, mut tasks) = (bytemuck::cast_slice_mut::<_, Lanes>(buffer), Vec::new());
+        for (positions, segments, task_count) in &slices {
+            for index in 0..key_head_count * task_count {
+                let part = get_part(segments.len(), *task_count, index % task_count);
+                tasks.push(Task {
+                    key_head: index / task_count,
+                    positions: positions.clone(),
+                    segments: segments.start + part.start..segments.start + part.end,
+                    partials: partials
+                        .split_off_mut(..positions.len() * token_vectors)
+                        .expect("the buffer has all tasks"),
+                });
+            }
+        }
+        pool.for_each_item(&mut tasks, |_, task| self.run_task(simd, task));
+
+        let (mut tasks, mut output, mut merges) = (&tasks[..], output, Vec::new());
+        let token_groups = self.shape.head_count * self.shape.head_size / (2 * LANE_COUNT);
+        for (positions, _, task_count) in &slices {
+            let slice_tasks = tasks
+                .split_off(..key_head_count * task_count)
+                .expect("each slice has its tasks");
+            let rows = output
+                .split_off_mut(..positions.len() * token_groups)
+                .expect("the output has all tokens");
+            let parts = rows.chunks_mut(4 * token_groups).enumerate();
+            merges.extend(parts.map(|(index, rows)| (slice_tasks, 4 * index, rows)));
+        }
+        pool.for_each_item(&mut merges, |_, (tasks, first_token, rows)| {
+            for (token, row) in (*first_token..).zip(rows.chunks_mut(token_groups)) {
+                vectorize!(simd, self.finish_token(simd, tasks, token, row));
+            }
+        });
+    }
+
+    /// `tasks` are those of the token's slice, and `token` counts from their first position.
+    #[inline(always)]
+    fn finish_token<S: Simd>(
+        &self,
+        simd: S,
+        tasks: &[Task],
+        token: usize,
+        row: &mut [Activations],
+    ) {
+        let (vector_count, heads_per_key) =
+            (self.count_partial_vectors(), self.count_heads_per_key());
+        let mut heads = row.chunks_mut(self.shape.head_size / (2 * LANE_COUNT));
+        let merged = &mut [[0.0; LANE_COUNT]; MAX_HEAD_SIZE / LANE_COUNT + 1][..vector_count];
+        for tasks in tasks.chunks(tasks.len() / self.shape.key_head_count) {
+            for (query, head) in
+                (token * heads_per_key..(token + 1) * heads_per_key).zip(&mut heads)
+            {
+                let vectors = query * vector_count..(query + 1) * vector_count;
+                merged.copy_from_slice(&tasks[0].partials[vectors.clone()]);
+                for task in &tasks[1..] {
+                    merge_partial(simd, merged, &task.partials[vectors.clone()]);
+                }
+                let factor =
+                    simd.splat((1.0 / GROUP_CHANNELS as f32) / merged[vector_count - 1][1]);
+                for (channels, [low, high]) in
+                    merged.as_chunks().0.iter().zip(head.as_chunks_mut().0)
+                {
+                    let mut vectors = load_channels(simd, channels);
+                    transform_channels(simd, &mut vectors);
+                    low.set_values(simd, [vectors[0] * factor, vectors[1] * factor]);
+                    high.set_values(simd, [vectors[2] * factor, vectors[3] * factor]);
+                }
+            }
+        }
+    }
+
+    fn run_task<S: Simd>(&self, simd: S, task: &mut Task) {
+        let (head_size, heads_per_key) = (self.shape.head_size, self.count_heads_per_key());
+        let (head_lines, group_count) = (count_head_lines(head_size), head_size / GROUP_CHANNELS);
+        let get_head =
+            |slice: usize| &self.slices[slice][task.key_head * head_lines..][..head_lines];
+        let own_slice = task.positions.start / SLICE_TOKENS;
+        let first_slice = self.get_first_visible(task.positions.start) / SLICE_TOKENS;
+        let first_slice = first_slice - first_slice % GROUP_SLICES;
+
+        let mut own_head = Vec::new();
+        if task.segments.contains(&(own_slice / SEGMENT_SLICES)) {
+            let index = own_slice - self.positions.start / SLICE_TOKENS;
+            let (rows, rotations) = (self.raw_rows[index], self.rotations[index].get(self.layer));
+            let keys = &rows[task.key_head * head_size..][..head_size];
+            let values = &rows[rows.len() / 2 + task.key_head * head_size..][..head_size];
+            own_head.resize(head_lines, Line::ZERO);
+            cache::write_head(simd, rotations, keys, values, &mut own_head);
+        }
+
+        let (query_count, vector_count) = (
+            task.positions.len() * heads_per_key,
+            self.count_partial_vectors(),
+        );
+        let queries = Vec::from_iter(task.positions.clone().flat_map(|position| {
+            let first_head = (position - self.positions.start) * self.shape.head_count
+                + task.key_head * heads_per_key;
+            let heads = self.queries[first_head * group_count..]
+                .chunks(group_count)
+                .take(heads_per_key);
+            heads.map(move |groups| (groups, self.get_first_visible(position)..position + 1))
+        }));
+        let (mut scratch, pass_count) = (Scratch::new(), query_count.div_ceil(S::TILE_TOKENS));
+        for segment in task.segments.clone() {
+            let start = first_slice.max(segment * SEGMENT_SLICES);
+            let end = (own_slice + 1)
+                .next_multiple_of(GROUP_SLICES)
+                .min((segment + 1) * SEGMENT_SLICES);
+            // The own slice also stands in for later ones, which are masked.
+            let mut heads = [&own_head[..]; SEGMENT_SLICES];
+            for slice in start..end.min(own_slice) {
+                heads[slice - start] = get_head(slice);
+            }
+            let segment_heads = Segment {
+                heads: &heads[..end - start],
+                first_position: start * SLICE_TOKENS,
+            };
+            for pass in 0..pass_count {
+                let part = get_part(query_count, pass_count, pass);
+                segment_heads.attend(simd, &queries[part.clone()], &mut scratch);
+                let targets = task.partials[part.start * vector_count..part.end * vector_count]
+                    .chunks_mut(vector_count);
+                vectorize!(simd, {
+                    for (target, source) in targets.zip(&scratch.partials) {
+                        if segment == task.segments.start {
+                            target.copy_from_slice(&source[..vector_count]);
+                        } else {
+                            merge_partial(simd, target, source);
+                        }
+                    }
+                });
+            }
+        }
+    }
+}
+
+/// A query's channels, and the positions that it attends to.
+type Query<'a> = (&'a [QueryGroup], Range<usize>);
+
+#[repr(C, align(64))]
+struct Scratch {
+    scores: [[Lanes; SEGMENT_SLICES]; MAX_TILE_TOKENS],
+    partials: [[Lanes; MAX_HEAD_SIZE / LANE_COUNT + 1]; MAX_TILE_TOKENS],
+    probabilities: [[Input<GROUP_SLICES>; SEGMENT_SLICES / GROUP_SLICES]; MAX_TILE_TOKENS],
+}
+
+impl Scratch {
+    fn new() -> Self {
+        Self {
+            scores: [[[0.0; _]; _]; _],
+            partials: [[[0.0; _]; _]; _],
+            probabilities: [[Input::ZERO; _]; _],
+        }
+    }
+}
+
+/// One key head's part of a segment, in whole groups of slices.
+struct Segment<'a> {
+    heads: &'a [&'a [Line]],
+    first_position: usize,
+}
+
+impl Segment<'_> {
+    /// Leaves each query's partial result in `scratch`.
+    fn attend<S: Simd>(&self, simd: S, queries: &[Query], scratch: &mut Scratch) {
+        macro_rules! run_kernel {
+            ($kernel:ident($($argument:expr),*)) => {
+                dispatch_tokens!(S, queries.len(), TOKENS => vectorize!(simd, match const { S::HAS_WIDE_TILES } {
+                    true => self.$kernel::<S, 2, TOKENS>($($argument),*),
+                    false => self.$kernel::<S, 1, TOKENS>($($argument),*),
+                }))
+            };
+        }
+        run_kernel!(compute_scores(simd, queries, scratch));
+        vectorize!(simd, self.compute_softmax(simd, queries, scratch));
+        run_kernel!(sum_values(simd, scratch));
+    }
+
+    #[inline(always)]
+    fn compute_scores<S: Simd, const PANELS: usize, const TOKENS: usize>(
+        &self,
+        simd: S,
+        queries: &[Query],
+        scratch: &mut Scratch,
+    ) {
+        let (queries, zeros) = (&queries[..TOKENS], [[simd.splat(0.0); PANELS]; TOKENS]);
+        for (index, heads) in self.heads.as_chunks::<PANELS>().0.iter().enumerate() {
+            let mut totals = zeros;
+            for group in 0..queries[0].0.len() {
+                let mut keys = [get_group(heads[0], group); PANELS];
+                for panel in 0..PANELS {
+                    keys[panel] = get_group(heads[panel], group);
+                }
+                let mut inputs = [&queries[0].0[group]; TOKENS];
+                for token in 0..TOKENS {
+                    inputs[token] = &queries[token].0[group];
+                }
+                let mut sums = zeros;
+                unroll!(run < 4, {
+                    simd.add_products(
+                        &mut sums,
+                        Encoding::Biased,
+                        #[inline(always)]
+                        |panel, quad| simd.load_line(&keys[panel][4 * run + quad]),
+                        inputs,
+                        run,
+                    );
+                });
+                for panel in 0..PANELS {
+                    let scale = simd.load_line(&keys[panel][KEY_SCALE_LINE]);
+                    for token in 0..TOKENS {
+                        let (sum, total) = (
+                            sums[token][panel].convert_integers(),
+                            &mut totals[token][panel],
+                        );
+                        *total = sum.mul_add(scale * simd.splat(inputs[token].scale), *total);
+                    }
+                }
+            }
+            for token in 0..TOKENS {
+                for panel in 0..PANELS {
+                    scratch.scores[token][(index * PANELS + panel) % SEGMENT_SLICES] =
+                        totals[token][panel].to_lanes();
+                }
+            }
+        }
+    }
+
+    /// Quantizes each unnormalized probability times its value's scale.
+    #[inline(always)]
+    fn compute_softmax<S: Simd>(&self, simd: S, queries: &[Query], scratch: &mut Scratch) {
+        let mut maxima = [simd.splat(MASKED_SCORE); MAX_TILE_TOKENS];
+        for (((_, visible), scores), max) in
+            queries.iter().zip(&mut scratch.scores).zip(&mut maxima)
+        {
+            let scores = &mut scores[..self.heads.len()];
+            let cells = scores.as_flattened_mut();
+            let start = visible
+                .start
+                .saturating_sub(self.first_position)
+                .min(cells.len());
+            let end = (visible.end - self.first_position).min(cells.len());
+            cells[..start].fill(MASKED_SCORE);
+            cells[end..].fill(MASKED_SCORE);
+            for group in scores.as_chunks().0 {
+                let [a, b, c, d] = load_channels(simd, group);
+                *max = max.max(a.max(b).max(c.max(d)));
+            }
+            *max = reduce_lanes!(*max, max);
+        }
+        for (token, (channels, _)) in queries.iter().enumerate() {
+            let (max, mut sum) = (maxima[token], simd.splat(0.0));
+            let groups = scratch.scores[token]
+                .as_chunks()
+                .0
+                .iter()
+                .zip(&mut scratch.probabilities[token]);
+            for ((scores, probabilities), heads) in
+                groups.zip(self.heads.as_chunks::<GROUP_SLICES>().0)
+            {
+                let mut values = load_channels(simd, scores);
+                unroll!(slice < GROUP_SLICES, {
+                    let probability = compute_exp2(simd, COARSE_EXP2, values[slice] - max);
+                    sum = sum + probability;
+                    values[slice] =
+                        probability * simd.load_line(&heads[slice][channels.len() * GROUP_LINES]);
+                });
+                probabilities.set_probabilities(simd, values);
+            }
+            let summary =
+                &mut scratch.partials[token][channels.len() * (GROUP_CHANNELS / LANE_COUNT)];
+            *summary = reduce_lanes!(sum, add).to_lanes();
+            summary[0] = max.to_lanes()[0];
+        }
+    }
+
+    #[inline(always)]
+    fn sum_values<S: Simd, const PANELS: usize, const TOKENS: usize>(
+        &self,
+        simd: S,
+        scratch: &mut Scratch,
+    ) {
+        let zeros = [[simd.splat(0.0); PANELS]; TOKENS];
+        for pass in 0..self.heads[0].len() / GROUP_LINES * 4 / PANELS {
+            let (first_panel, mut totals) = (pass * PANELS, zeros);
+            let first_line = first_panel / 4 * GROUP_LINES + FIRST_VALUE_LINE + first_panel % 4 * 4;
+            for (group, heads) in self.heads.as_chunks::<GROUP_SLICES>().0.iter().enumerate() {
+                let mut inputs = [&scratch.probabilities[0][group]; TOKENS];
+                for token in 0..TOKENS {
+                    inputs[token] = &scratch.probabilities[token][group];
+                }
+                let lines = first_line..first_line + 4 * PANELS;
+                let mut values = [&heads[0][lines.clone()]; GROUP_SLICES];
+                unroll!(run < GROUP_SLICES, {
+                    values[run] = &heads[run][lines.clone()]
+                });
+                let mut sums = zeros;
+                unroll!(run < GROUP_SLICES, {
+                    simd.add_products(
+                        &mut sums,
+                        Encoding::Signed,
+                        #[inline(always)]
+                        |panel, quad| simd.load_line(&values[run][4 * panel + quad]),
+                        inputs,
+                        run,
+                    );
+                });
+                for token in 0..TOKENS {
+                    for panel in 0..PANELS {
+                        let (sum, total) = (
+                            sums[token][panel].convert_integers(),
+                            &mut totals[token][panel],
+                        );
+                        *total = sum.mul_add(simd.splat(inputs[token].scale), *total);
+                    }
+                }
+            }
+            for token in 0..TOKENS {
+                for panel in 0..PANELS {
+                    scratch.partials[token][first_panel + panel] = totals[token][panel].to_lanes();
+                }
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn get_group(head: &[Line], group: usize) -> &[Line; GROUP_LINES] {
+    &head.as_chunks().0[group]
+}

@@ -1,0 +1,72 @@
+//! Creates a `Model` from llama.cpp's description of a GGUF file.
+
+mod blocks;
+mod files;
+mod graph;
+mod translation;
+
+use std::path::PathBuf;
+use std::ptr::NonNull;
+
+use llama_cpp_sys_2 as sys;
+use memmap2::MmapMut;
+
+use self::files::TensorFiles;
+use self::graph::Graph;
+use self::translation::Translator;
+use crate::model::Model;
+use crate::simd::Line;
+
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    /// llama.cpp's own kernels may still run the model.
+    #[error("{0}")]
+    Unsupported(String),
+    #[error("tensor {tensor} has a weight that is not finite")]
+    NonFiniteWeight { tensor: String },
+    #[error("cannot read {}: {source}", path.display())]
+    Io {
+        path: PathBuf,
+        source: std::io::Error,
+    },
+    #[error("cannot allocate {byte_count} bytes for the weights: {source}")]
+    Allocation {
+        byte_count: usize,
+        source: std::io::Error,
+    },
+}
+
+impl Model {
+    /// Reads the weights from `file_paths`, once the graph and the weight types are known to be
+    /// supported.
+    ///
+    /// # Safety
+    /// `llama_model` must be valid. It needs no weights, so load it with `no_alloc`.
+    pub unsafe fn load(
+        llama_model: NonNull<sys::llama_model>,
+        file_paths: &[PathBuf],
+    ) -> Result<Self, LoadError> {
+        let files = TensorFiles::open(file_paths)?;
+        // SAFETY: guaranteed by the caller.
+        let graph = unsafe { Graph::build(llama_model) }?;
+        let (network, matrices) = Translator::translate(&graph, &files)?;
+        drop(graph);
+
+        let last_lines = matrices
+            .last()
+            .map(|(_, matrix)| matrix.locate_tiles(0..matrix.count_tiles()));
+        let byte_count = last_lines.map_or(0, |lines| lines.end) * size_of::<Line>();
+        let allocation_error = |source| LoadError::Allocation { byte_count, source };
+        let mut weights = MmapMut::map_anon(byte_count).map_err(allocation_error)?;
+        // Decoding reads every weight once per token. Without huge pages it is only slower.
+        #[cfg(target_os = "linux")]
+        let _ = weights.advise(memmap2::Advice::HugePage);
+        for (name, matrix) in &matrices {
+            files.read_matrix(name, matrix, bytemuck::cast_slice_mut(&mut weights))?;
+        }
+        Ok(Self::new(
+            network,
+            weights.make_read_only().map_err(allocation_error)?,
+        ))
+    }
+}
