@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use crate::key::BlockId;
+use crate::key::{BlockId, Scope};
+
+/// Beyond this share of the budget, a household's blocks displace no published template.
+const PRIVATE_BUDGET_SHARE: f64 = 0.5;
 
 #[derive(Clone, Copy, Debug)]
 pub struct ValuedBlock {
@@ -19,6 +22,31 @@ pub fn sort_by_value(blocks: &mut [ValuedBlock]) {
         let get_end = |block: &ValuedBlock| block.id.token_range().end;
         (left.value.total_cmp(&right.value)).then(get_end(right).cmp(&get_end(left)))
     });
+}
+
+/// Ranks the private blocks beyond their share of `budget_bytes` below all blocks with a value for
+/// which `is_published` holds. Pinned blocks, from [`f64::MAX`] on, do not count. Keeps `blocks` sorted.
+pub fn demote_excess_private_blocks(
+    blocks: &mut [ValuedBlock],
+    budget_bytes: u64,
+    is_published: impl Fn(&BlockId) -> bool,
+) {
+    let mut published =
+        (blocks.iter()).filter(|block| block.value > 0.0 && is_published(&block.id));
+    let Some(max_value) = published.next().map(|block| block.value / 2.0) else {
+        return;
+    };
+    let (mut free_bytes, mut factor) = (PRIVATE_BUDGET_SHARE * budget_bytes as f64, 1.0_f64);
+    for block in blocks.iter_mut().rev() {
+        if block.id.scope == Scope::Private && block.value < f64::MAX {
+            free_bytes -= block.size_bytes as f64;
+            if free_bytes < 0.0 {
+                factor = factor.min(max_value / block.value);
+                block.value *= factor;
+            }
+        }
+    }
+    sort_by_value(blocks);
 }
 
 /// Returns the stored blocks to evict and the offered ones to refuse.

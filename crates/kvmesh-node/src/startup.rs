@@ -255,6 +255,7 @@ impl NodeState {
         ));
         let evictor = Arc::new(Evictor::new(
             env.clone(),
+            templates.clone(),
             cache.clone(),
             pinner.clone(),
             valuator.clone(),

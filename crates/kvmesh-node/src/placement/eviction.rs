@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use derive_new::new;
 use kvmesh_core::block::VerifiedBlock;
-use kvmesh_core::eviction::{ValuedBlock, select_victims_with_protection, sort_by_value};
+use kvmesh_core::eviction::{
+    ValuedBlock, demote_excess_private_blocks, select_victims_with_protection, sort_by_value,
+};
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
 use rustc_hash::FxHashMap;
 
@@ -13,6 +15,7 @@ use super::pinning::Pinner;
 use super::valuation::{Valuation, Valuator};
 use crate::cache::BlockCache;
 use crate::environment::Environment;
+use crate::templates::TemplateRegistry;
 
 /// A new block must be this much more valuable than the one that it replaces. Every replacement
 /// costs flash writes and a delta to each neighbor.
@@ -28,6 +31,7 @@ pub struct AdmissionPlan {
 #[derive(new)]
 pub struct Evictor {
     env: Arc<Environment>,
+    templates: Arc<TemplateRegistry>,
     cache: Arc<BlockCache>,
     pinner: Arc<Pinner>,
     valuator: Arc<Valuator>,
@@ -117,6 +121,11 @@ impl Evictor {
         };
         let mut blocks: Vec<_> = sizes.into_iter().map(create_block).collect();
         sort_by_value(&mut blocks);
+        if self.env.policy.evicts_by_value {
+            let published = self.templates.get_published_index();
+            let is_published = |id: &BlockId| published.contains_block(id);
+            demote_excess_private_blocks(&mut blocks, self.cache.budget_bytes(), is_published);
+        }
         blocks
     }
 }

@@ -71,6 +71,10 @@ impl PublishedTexts {
         self.texts.get(name).cloned()
     }
 
+    pub fn contains_block(&self, id: &BlockId) -> bool {
+        self.reference_counts.contains_key(&to_edge(id))
+    }
+
     pub fn count_tokens(&self) -> usize {
         self.token_count
     }

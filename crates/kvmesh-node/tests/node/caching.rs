@@ -123,6 +123,36 @@ fn one_off_prompts_do_not_evict_an_advertised_template_that_the_household_repeat
     }
 }
 
+/// More texts than a box pins, so their blocks compete with the household's by value.
+#[test]
+fn household_with_many_recurring_prompts_leaves_half_the_flash_to_published_templates() {
+    run_simulation(async {
+        let settings = Settings {
+            cache_budget_bytes: 40_000_000,
+            ..Settings::default()
+        };
+        let mesh = TestMesh::start(3, settings).await;
+        for index in 0..10 {
+            let text = create_text(&format!("text{index}x"), 256);
+            mesh.publish_template(&format!("name-{index}"), &text).await;
+            sleep_seconds(60).await;
+            mesh.ask(0, create_request(&text, 0)).await;
+        }
+        sleep_seconds(3600).await;
+        let shared_bytes = mesh.nodes[0].get_status().shared_bytes;
+        assert!((10_000_000..20_000_000).contains(&shared_bytes));
+        for room_index in 0..20 {
+            let text = create_text(&format!("room{room_index}x"), 1024);
+            for _ in 0..3 {
+                mesh.ask(0, create_request(&text, 0)).await;
+                sleep_seconds(30).await;
+            }
+        }
+        assert!(mesh.nodes[0].store().get_used_bytes() > 35_000_000);
+        assert_eq!(mesh.nodes[0].get_status().shared_bytes, shared_bytes);
+    });
+}
+
 #[test]
 fn full_queue_refuses_and_disconnect_frees_the_engine() {
     run_simulation(async {
