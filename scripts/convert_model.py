@@ -1,4 +1,4 @@
-"""Convert SmolLM2 or granite-4.0-350m to a Q8_0 GGUF file without torch. Run by get-model.sh."""
+"""Convert SmolLM2 or granite-4.0-350m to a GGUF file without torch. Run by get-model.sh."""
 
 import argparse
 import json
@@ -15,7 +15,7 @@ from numpy.typing import NDArray
 REPOSITORY_ID = "HuggingFaceTB/SmolLM2-135M-Instruct"
 # A longer HF_HUB_ETAG_TIMEOUT in the environment overflows the HTTP client's call of epoll.
 MAX_TIMEOUT_S = 86_400
-Q8_0 = gguf.GGMLQuantizationType.Q8_0
+WEIGHT_TYPES = ["Q8_0", "Q5_0", "Q4_0"]
 # llama.cpp's architecture and pre-tokenizer for each model_type. granite-4.0-350m has only dense attention layers.
 MODEL_TYPES = {"llama": ("llama", "smollm"), "granitemoehybrid": ("granite", "dbrx")}
 
@@ -45,7 +45,6 @@ def interleave_rope_rows(weights: NDArray[np.float32], head_count: int) -> NDArr
 
 
 def add_hyperparameters(writer: gguf.GGUFWriter, config: dict[str, Any]) -> None:
-    writer.add_file_type(gguf.LlamaFileType.MOSTLY_Q8_0)
     writer.add_context_length(config["max_position_embeddings"])
     writer.add_embedding_length(config["hidden_size"])
     writer.add_block_count(config["num_hidden_layers"])
@@ -106,7 +105,7 @@ def read_llama_tensors(path: Path, config: dict[str, Any]) -> Iterator[tuple[str
             yield name.replace("shared_mlp.output_linear", "mlp.down_proj"), weights
 
 
-def convert_model(repository_id: str, output_path: Path, layer_count: int | None) -> None:
+def convert_model(repository_id: str, output_path: Path, layer_count: int | None, weight_type: str) -> None:
     constants.HF_HUB_ETAG_TIMEOUT = min(constants.HF_HUB_ETAG_TIMEOUT, MAX_TIMEOUT_S)
     file_patterns = ["*.json", "*.jinja", "model.safetensors"]
     source_directory = Path(snapshot_download(repository_id, allow_patterns=file_patterns))
@@ -115,6 +114,7 @@ def convert_model(repository_id: str, output_path: Path, layer_count: int | None
     architecture, pre_tokenizer = MODEL_TYPES[config["model_type"]]
     writer = gguf.GGUFWriter(output_path, architecture)
     writer.add_name(repository_id.split("/")[1])
+    writer.add_file_type(gguf.LlamaFileType[f"MOSTLY_{weight_type}"])
     if architecture == "granite":
         add_granite_hyperparameters(writer, config)
     else:
@@ -126,7 +126,8 @@ def convert_model(repository_id: str, output_path: Path, layer_count: int | None
         if gguf_name is None:
             raise ValueError(f"tensor {name} has no GGUF name")
         if weights.ndim == 2:
-            writer.add_tensor(gguf_name, gguf.quants.quantize(weights, Q8_0), raw_dtype=Q8_0)
+            tensor_type = gguf.GGMLQuantizationType[weight_type]
+            writer.add_tensor(gguf_name, gguf.quants.quantize(weights, tensor_type), raw_dtype=tensor_type)
         else:
             writer.add_tensor(gguf_name, weights)
     writer.write_header_to_file()
@@ -142,5 +143,6 @@ if __name__ == "__main__":
     parser.add_argument(
         "--repository", default=REPOSITORY_ID, help="another size of SmolLM2, or ibm-granite/granite-4.0-350m"
     )
+    parser.add_argument("--weight-type", choices=WEIGHT_TYPES, default=WEIGHT_TYPES[0])
     arguments = parser.parse_args()
-    convert_model(arguments.repository, arguments.output_path, arguments.layer_count)
+    convert_model(arguments.repository, arguments.output_path, arguments.layer_count, arguments.weight_type)
