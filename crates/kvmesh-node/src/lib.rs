@@ -2,6 +2,7 @@
 
 mod background;
 mod cache;
+mod client_profiles;
 mod demand;
 mod environment;
 mod household;
@@ -19,6 +20,7 @@ mod templates;
 mod transfer;
 mod trust;
 
+pub use client_profiles::plan::SamplePrompt;
 pub use environment::Peers;
 pub use household::idle::REBUILD_ALLOWANCE;
 pub use node::Node;
@@ -30,7 +32,8 @@ pub use prompt::request::{
     Completion, CompletionEvent, CompletionRequest, FinishReason, SubmitError, TokenSources,
 };
 pub use startup::NodeConfig;
-pub use status::{NodeStatus, TemplateStatus};
+pub use status::{NodeStatus, ProfileStatus, TemplateStatus};
 pub use templates::library::TEMPLATE_DIRECTORY;
+pub use templates::profiles::{LoadedProfile, ProfileVersion};
 pub use trust::blocklist::BLOCKLIST_PATHS;
 pub use trust::evidence::Evidence;

@@ -8,6 +8,7 @@ use kvmesh_core::template::TemplateVersion;
 use kvmesh_net::mesh::{MemberTopic, MeshChange};
 use tokio::sync::mpsc;
 
+use crate::client_profiles::ProfilePreparer;
 use crate::demand::advertisements::Advertisements;
 use crate::demand::rendezvous::client::RendezvousClient;
 use crate::environment::Environment;
@@ -36,6 +37,7 @@ pub struct RecordFollower {
     pinner: Arc<Pinner>,
     saver: Arc<Saver>,
     replicator: Arc<Replicator>,
+    profile_preparer: Arc<ProfilePreparer>,
 }
 
 impl RecordFollower {
@@ -91,6 +93,7 @@ impl RecordFollower {
             match change {
                 MeshChange::PublishedTemplates => {
                     let names = self.templates.load_published_texts();
+                    self.profile_preparer.handle_log_change();
                     if !names.is_empty() {
                         self.pinner.queue_published_jobs(false);
                         self.saver.unstage_superseded_copies();

@@ -18,6 +18,8 @@ use crate::prompt::request::{Completion, CompletionRequest, SubmitError};
 use crate::startup::{NodeConfig, NodeState};
 use crate::status::{NodeStatus, TemplateStatus};
 use crate::summaries::Summaries;
+use crate::templates::TemplateRegistry;
+use crate::templates::profiles::LoadedProfile;
 use crate::transfer::download::{Download, DownloadError, download_whole_blocks};
 
 #[derive(Clone)]
@@ -197,7 +199,16 @@ impl Node {
                 saved_token_count: saved_blocks.map(|id| usize::from(id.token_count)).sum(),
             });
         }
+        status.client_profiles = state.profile_preparer.list_statuses();
         status
+    }
+
+    pub fn get_client_profiles(&self) -> Vec<Arc<LoadedProfile>> {
+        self.0.templates.get_client_profiles()
+    }
+
+    pub(crate) fn templates(&self) -> &TemplateRegistry {
+        &self.0.templates
     }
 
     /// Writes all state that is otherwise saved lazily, before an orderly stop.

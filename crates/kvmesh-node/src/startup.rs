@@ -19,6 +19,7 @@ use crate::background::budgets::BackgroundBudgets;
 use crate::background::maintenance::{Maintenance, load_node_state};
 use crate::background::runner::JobRunner;
 use crate::cache::BlockCache;
+use crate::client_profiles::ProfilePreparer;
 use crate::demand::advertisements::Advertisements;
 use crate::demand::advertiser::Advertiser;
 use crate::demand::member_share::MemberShares;
@@ -80,6 +81,7 @@ pub struct NodeState {
     pub cache: Arc<BlockCache>,
     pub work: Arc<WorkQueue>,
     pub household: Arc<Household>,
+    pub profile_preparer: Arc<ProfilePreparer>,
     pub saver: Arc<Saver>,
     pub submitter: Arc<Submitter>,
     pub withdrawer: Arc<Withdrawer>,
@@ -177,6 +179,14 @@ impl NodeState {
             cache.clone(),
             prefiller.clone(),
             household_state,
+        ));
+        let profile_preparer = Arc::new(ProfilePreparer::new(
+            env.clone(),
+            templates.clone(),
+            cache.clone(),
+            budgets.clone(),
+            work.clone(),
+            prefiller.clone(),
         ));
         let advertisements = Arc::new(Advertisements::new(
             env.clone(),
@@ -311,6 +321,7 @@ impl NodeState {
             prefiller.clone(),
             household.clone(),
             certifier.clone(),
+            profile_preparer.clone(),
         ));
         let job_runner = Arc::new(JobRunner::new(
             env.clone(),
@@ -328,10 +339,12 @@ impl NodeState {
             household.clone(),
             prompt_runner.clone(),
             job_runner.clone(),
+            profile_preparer.clone(),
         ));
         let submitter = Arc::new(Submitter::new(
             env.clone(),
             templates.clone(),
+            cache.clone(),
             work.clone(),
             household.clone(),
             fetcher.clone(),
@@ -357,6 +370,7 @@ impl NodeState {
             pinner.clone(),
             saver.clone(),
             replicator.clone(),
+            profile_preparer.clone(),
         ));
         let maintenance = Arc::new(Maintenance::new(
             env.clone(),
@@ -425,6 +439,7 @@ impl NodeState {
             engine,
         )));
         platform.spawn(household.clone().run_prefix_saver());
+        platform.spawn(profile_preparer.clone().run_planner());
         platform.spawn(maintenance.clone().run_maintenance());
         platform.spawn(legacy_recovery.clone().recompute_legacy_blocks());
         platform.spawn(maintenance.clone().save_blocklist_changes());
@@ -435,6 +450,7 @@ impl NodeState {
             cache,
             work,
             household,
+            profile_preparer,
             saver,
             submitter,
             withdrawer,

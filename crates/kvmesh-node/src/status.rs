@@ -30,6 +30,18 @@ pub struct NodeStatus {
     pub audited_block_count: u64,
     pub failed_audit_count: u64,
     pub published_templates: Vec<TemplateStatus>,
+    #[serde(default)]
+    pub client_profiles: Vec<ProfileStatus>,
+}
+
+/// How much of a client profile's prefixes this box has prepared.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProfileStatus {
+    pub name: String,
+    pub version: u64,
+    /// Of the blocks that fit the cache. 0 until the box has tokenized them.
+    pub token_count: usize,
+    pub saved_token_count: usize,
 }
 
 /// How much of a published template's state this box has saved.

@@ -6,6 +6,9 @@ pub const BUILDING_PATH: &str = "/admin/building";
 pub const GRANT_PATH: &str = "/admin/grant";
 pub const COMMAND_PATH: &str = "/admin/mesh/command";
 pub const PREVIEW_PATH: &str = "/admin/mesh/preview";
+pub const PROFILE_PREVIEW_PATH: &str = "/admin/clients/preview";
+pub const RECORDING_PATH: &str = "/admin/clients/recording";
+pub const MAX_RECORDING_DURATION_S: u32 = 3600;
 
 #[derive(Serialize, Deserialize)]
 pub struct CommandMessage {
@@ -32,6 +35,54 @@ pub struct Preview {
     pub invalidated_token_count: usize,
     /// For the tokens that are not reused, at the box's measured rate.
     pub compute_time_s: Option<f64>,
+    /// One for each client profile that is prepared on the template.
+    pub household_costs: Vec<HouseholdCost>,
     /// The same for the rest of the box's context.
     pub context_time_s: Option<f64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ProfilePreviewRequest {
+    pub name: String,
+    /// The encoded profile.
+    pub text: String,
+}
+
+/// Of the largest recorded request of a client profile, on one text of a template.
+#[derive(Serialize, Deserialize)]
+pub struct HouseholdCost {
+    pub profile_name: String,
+    pub template_name: String,
+    pub prompt_token_count: usize,
+    pub private_token_count: usize,
+    /// Of all the profile's prefixes, without the template. An estimate.
+    pub prepared_token_count: usize,
+    pub prefill_tokens_per_s: f64,
+    pub state_bytes_per_token: usize,
+    /// The boxes whose context has no room for an answer after the prompt.
+    pub small_context_box_count: usize,
+    /// Of those boxes.
+    pub min_context_tokens: Option<usize>,
+}
+
+impl HouseholdCost {
+    pub fn compute_time_s(&self, token_count: usize) -> f64 {
+        token_count as f64 / self.prefill_tokens_per_s
+    }
+}
+
+/// `id` is random, and tells one command's recording from that of another.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RecordingRequest {
+    Start { id: u64, duration_s: u32 },
+    Poll { id: u64 },
+    Stop { id: u64 },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct RecordingResponse {
+    /// Of the requests since the last response.
+    pub request_bodies: Vec<String>,
+    pub is_active: bool,
 }

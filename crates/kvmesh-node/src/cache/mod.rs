@@ -12,7 +12,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::fetch::Lookup;
-use kvmesh_core::key::{BLOCK_TOKENS, BlockId, BlockKey, KeyHash};
+use kvmesh_core::key::{BLOCK_TOKENS, BlockId, BlockKey, KeyHash, Scope};
 use kvmesh_core::layout::Layout;
 use kvmesh_core::template::TemplateVersion;
 use kvmesh_platform::ReadPriority;
@@ -42,6 +42,8 @@ pub struct BlockCache {
     memory: Mutex<MemoryTier>,
     usage: Mutex<UsageTable>,
     pinned_blocks: Mutex<Arc<BTreeSet<KeyHash>>>,
+    /// `None` until the client profiles are tokenized after the start.
+    profile_blocks: Mutex<Option<BTreeSet<KeyHash>>>,
     staging_changed: Notify,
     write_requests: mpsc::Sender<WriteRequest>,
     /// The payload of the write requests that the saver has not finished.
@@ -62,6 +64,7 @@ impl BlockCache {
             trust,
             usage: Mutex::new(usage),
             pinned_blocks: Mutex::default(),
+            profile_blocks: Mutex::default(),
             staging_changed: Notify::new(),
             write_requests,
             pending_write_bytes: watch::Sender::new(0),
@@ -87,6 +90,20 @@ impl BlockCache {
 
     pub fn set_pinned_blocks(&self, key_hashes: Arc<BTreeSet<KeyHash>>) {
         *self.pinned_blocks.lock() = key_hashes;
+    }
+
+    /// Whether every box keeps the block for a client profile. Until those blocks are known, that is
+    /// assumed of each private block that no prompt has used. Locks the usage table.
+    pub fn is_profile_block(&self, id: &BlockId) -> bool {
+        let key_hash = id.key.to_key_hash();
+        match &*self.profile_blocks.lock() {
+            Some(key_hashes) => key_hashes.contains(&key_hash),
+            None => id.scope == Scope::Private && self.lock_usage().get(&key_hash).is_none(),
+        }
+    }
+
+    pub fn set_profile_blocks(&self, key_hashes: BTreeSet<KeyHash>) {
+        *self.profile_blocks.lock() = Some(key_hashes);
     }
 
     pub fn notify_staging_change(&self) {

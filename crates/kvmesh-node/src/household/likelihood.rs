@@ -95,29 +95,8 @@ impl Household {
     /// `layout`. Its key covers all of its tokens, so `layout` cannot derive it.
     pub fn find_similar_block(&self, layout: &Layout) -> Option<SimilarBlock> {
         let state = self.state.lock();
-        let shared_count = layout.boundaries().count_shared_tokens();
-        let cached_end = self.cache.find_cached_end(layout, shared_count);
-        let find_block = |other: &Layout| {
-            let prefix = ReusablePrefix {
-                tokens: other.tokens(),
-                boundaries: other.boundaries(),
-            };
-            let common_count = prefix.count_reusable_tokens(layout);
-            (common_count > cached_end).then_some(())?;
-            let id = self.cache.find_cached_block(other, cached_end)?;
-            let common_end = common_count.min(id.token_range().end);
-            Some((id, self.env.key_space.align_down(common_end)))
-        };
-        let ((id, common_end), other) = state
-            .list_candidates(true)
-            .into_iter()
-            .filter_map(|(other, _)| Some((find_block(other)?, other)))
-            .max_by_key(|((_, common_end), _)| *common_end)?;
-        Some(SimilarBlock {
-            id,
-            tokens: other.tokens().to_vec(),
-            common_end,
-        })
+        let candidates = state.list_candidates(true).into_iter();
+        (self.cache).find_similar_block(layout, candidates.map(|(other, _)| other))
     }
 
     /// The cached blocks that the next prompt most likely needs, best first, with at most

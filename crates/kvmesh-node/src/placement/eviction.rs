@@ -109,6 +109,8 @@ impl Evictor {
             let key_hash = id.key.to_key_hash();
             let value = if pinned_blocks.contains(&key_hash) {
                 f64::INFINITY
+            } else if self.cache.is_profile_block(&id) {
+                f64::MAX
             } else {
                 values.get(&key_hash).copied().unwrap_or(0.0)
             };

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::cache::{BlockCache, WriteRequest};
+use crate::client_profiles::ProfilePreparer;
 use crate::environment::Environment;
 use crate::household::Household;
 use crate::prompt::monitor::WaitCause;
@@ -44,6 +45,7 @@ enum Interruption {
 }
 
 #[derive(new)]
+#[allow(clippy::too_many_arguments)]
 pub struct PromptRunner {
     env: Arc<Environment>,
     trust: Arc<Trust>,
@@ -52,6 +54,7 @@ pub struct PromptRunner {
     prefiller: Arc<Prefiller>,
     household: Arc<Household>,
     certifier: Arc<Certifier>,
+    profile_preparer: Arc<ProfilePreparer>,
 }
 
 impl PromptRunner {
@@ -169,7 +172,9 @@ impl PromptRunner {
         let mut prefill = Prefill {
             sources: job.state.sources,
             disk_deferral,
-            similar_block: self.household.find_similar_block(&job.layout),
+            similar_block: (self.household.find_similar_block(&job.layout).into_iter())
+                .chain(self.profile_preparer.find_similar_block(&job.layout))
+                .max_by_key(|similar| similar.common_end),
             ..Prefill::new(&self.prefiller, sequence, layout, goal, &interrupt)
         };
         let snapshot_range = suspended.as_ref().map(SuspendedSequence::token_range);
@@ -338,7 +343,9 @@ impl PromptRunner {
         self.cache.request_write(WriteRequest {
             blocks,
             is_background: false,
-            template_use: template.map(|template| (template.version, job.lookup.clone())),
+            template_use: template
+                .filter(|_| !job.is_use_reported)
+                .map(|template| (template.version, job.lookup.clone())),
         });
         if let Some(template) = template {
             let last_key = template.chain.last().map(|id| &id.key);

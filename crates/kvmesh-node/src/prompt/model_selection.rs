@@ -5,6 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 
+use kvmesh_clients::ProfileMatch;
 use kvmesh_core::template::normalize_text;
 use kvmesh_engine::{Message, Prompt, Role};
 use kvmesh_net::log::names::{ListedName, SelectedName, TextUnavailable};
@@ -12,6 +13,8 @@ use kvmesh_net::mesh::{Mesh, TextTimeout};
 
 use super::request::{Completion, CompletionRequest, SubmitError};
 use crate::node::Node;
+use crate::templates::TemplateRegistry;
+use crate::templates::profiles::ProfileVersion;
 
 #[derive(Debug, thiserror::Error)]
 pub enum SelectError {
@@ -56,6 +59,8 @@ pub struct SelectedModel {
     /// Whether the box has read the quorum since its last start, pause or noticed outage, and has the
     /// template's text. `None` without a mesh, and in [`Node::list_models`].
     pub is_template_current: Option<bool>,
+    /// Set by [`Node::submit_to_model`], if the request matches a client profile.
+    pub client_profile: Option<ProfileVersion>,
     /// Whether selecting the model marks its text as shareable. A published text needs no mark.
     marks_text: bool,
     /// The text was named in another building, so no mark may include it.
@@ -64,18 +69,40 @@ pub struct SelectedModel {
 
 impl SelectedModel {
     fn has_same_prompt(&self, other: &Self) -> bool {
-        self.template_text == other.template_text
+        (&self.template_text, &self.client_profile) == (&other.template_text, &other.client_profile)
             && (self.marks_text, self.is_private) == (other.marks_text, other.is_private)
     }
 
-    fn apply_template(
+    /// A profile applies only after a published template, and not to a text that the resident has marked.
+    fn match_profile(
         &self,
+        templates: &TemplateRegistry,
+        messages: &[Message],
+        tools: &[serde_json::Value],
+    ) -> Option<(ProfileVersion, ProfileMatch)> {
+        let text = self.template_version.and(self.template_text.as_ref())?;
+        let found = templates.match_client_profile(messages, tools)?;
+        let mut first_message = Vec::from_iter(messages.first().cloned());
+        insert_template(&mut first_message, text);
+        (templates.count_registered_bytes(&first_message[0].content) == 0).then_some(found)
+    }
+
+    /// Also sets [`Self::client_profile`].
+    fn apply_template(
+        &mut self,
+        templates: &TemplateRegistry,
         mut request: CompletionRequest,
     ) -> Result<CompletionRequest, SelectError> {
         let shared_prefix_bytes = &mut request.shared_prefix_bytes;
         match &mut request.prompt {
-            Prompt::Chat { messages, .. } => {
+            Prompt::Chat { messages, tools } => {
                 *shared_prefix_bytes = normalize_system_text(messages, *shared_prefix_bytes);
+                if *shared_prefix_bytes == 0
+                    && let Some((profile, found)) = self.match_profile(templates, messages, tools)
+                {
+                    found.arrange_chat(messages, tools);
+                    self.client_profile = Some(profile);
+                }
                 if let Some(text) = &self.template_text {
                     let inserted_bytes = insert_template(messages, text);
                     if self.is_private {
@@ -105,6 +132,7 @@ impl From<SelectedName> for SelectedModel {
             template_text: Some(selected.template.text().clone()),
             template_version: None,
             is_template_current: None,
+            client_profile: None,
             marks_text: !selected.is_private,
             is_private: selected.is_private,
         }
@@ -118,6 +146,7 @@ impl From<&ListedName> for SelectedModel {
             template_text: None,
             template_version: None,
             is_template_current: None,
+            client_profile: None,
             marks_text: false,
             is_private: false,
         }
@@ -137,19 +166,21 @@ impl Node {
         request: CompletionRequest,
     ) -> Result<(SelectedModel, Completion), SelectError> {
         let name = name.unwrap_or_default();
-        let mut wait = pin!(self.wait_for_model(name));
+        let has_tools = matches!(&request.prompt, Prompt::Chat { tools, .. } if !tools.is_empty());
+        let mut wait = pin!(self.wait_for_model_and_profiles(name, has_tools));
         let (early_submission, is_template_current) = match futures::poll!(&mut wait) {
             Poll::Ready(result) => (None, result),
             Poll::Pending => futures::join!(self.submit_early(name, &request), wait),
         };
-        let model = self.resolve_model(name, is_template_current?).await?;
+        let mut model = self.resolve_model(name, is_template_current?).await?;
+        let request = model.apply_template(self.templates(), request)?;
         if let Some((early_model, completion)) = early_submission
             && early_model.has_same_prompt(&model)
         {
             completion.monitor.discard_generation_time();
             return Ok((model, completion));
         }
-        let completion = self.submit(model.apply_template(request)?)?;
+        let completion = self.submit(request)?;
         Ok((model, completion))
     }
 
@@ -159,7 +190,7 @@ impl Node {
         name: &str,
         request: &CompletionRequest,
     ) -> Option<(SelectedModel, Completion)> {
-        let model = self.find_model(name).await.ok()??;
+        let mut model = self.find_model(name).await.ok()??;
         // An old card can lack this box's own withdrawal, and a mark would serve the text again.
         let is_own_name = |listed: &ListedName| {
             *listed.name == *model.name && Some(listed.author) == self.mesh().map(Mesh::local_id)
@@ -168,7 +199,11 @@ impl Node {
             return None;
         }
         let completion = self
-            .submit(model.apply_template(request.clone()).ok()?)
+            .submit(
+                model
+                    .apply_template(self.templates(), request.clone())
+                    .ok()?,
+            )
             .ok()?;
         Some((model, completion))
     }
@@ -227,6 +262,7 @@ impl Node {
                 template_text: template.text,
                 template_version: Some(template.version),
                 is_template_current: None,
+                client_profile: None,
                 marks_text: false,
                 is_private: false,
             });
@@ -235,6 +271,7 @@ impl Node {
             template_text: None,
             template_version: None,
             is_template_current: None,
+            client_profile: None,
             marks_text: false,
             is_private: false,
         })
@@ -298,6 +335,21 @@ impl Node {
         Ok(is_template_current)
     }
 
+    /// Like [`Self::wait_for_model`]. A profile changes only a prompt with tools and a published template.
+    async fn wait_for_model_and_profiles(
+        &self,
+        name: &str,
+        has_tools: bool,
+    ) -> Result<Option<bool>, SelectError> {
+        let is_current = self.wait_for_model(name).await?;
+        let is_published =
+            |mesh: &Mesh| mesh.log().get_published_template(strip_tag(name)).is_some();
+        match self.mesh().filter(|mesh| has_tools && is_published(mesh)) {
+            Some(mesh) if !mesh.wait_for_client_profiles().await => Ok(Some(false)),
+            _ => Ok(is_current),
+        }
+    }
+
     async fn resolve_model(
         &self,
         name: &str,
@@ -352,7 +404,7 @@ fn normalize_system_text(messages: &mut [Message], prefix_bytes: usize) -> usize
 }
 
 /// Puts `text` at the start of the system message, and returns the number of inserted bytes.
-fn insert_template(messages: &mut Vec<Message>, text: &str) -> usize {
+pub(crate) fn insert_template(messages: &mut Vec<Message>, text: &str) -> usize {
     match messages.first_mut() {
         Some(message) if message.role == Role::System => {
             let prefix = if message.content.is_empty() {

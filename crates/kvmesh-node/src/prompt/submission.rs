@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use derive_new::new;
 use kvmesh_core::fetch::Lookup;
+use kvmesh_engine::Prompt;
 use rand::RngExt;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::cache::{BlockCache, WriteRequest};
 use crate::environment::Environment;
 use crate::household::Household;
 use crate::prompt::fetch::{Fetch, Fetcher};
@@ -23,6 +25,7 @@ use crate::transfer::reorder_buffer::{BufferedBytes, ReorderBuffer};
 pub struct Submitter {
     env: Arc<Environment>,
     templates: Arc<TemplateRegistry>,
+    cache: Arc<BlockCache>,
     work: Arc<WorkQueue>,
     household: Arc<Household>,
     fetcher: Arc<Fetcher>,
@@ -71,7 +74,13 @@ impl Submitter {
             )),
             submitted_at,
         };
+        // A report at the first token would tell, by its time, how many of the tools were prepared.
+        let has_tools = matches!(&request.prompt, Prompt::Chat { tools, .. } if !tools.is_empty());
+        let early_use = (template.as_ref())
+            .filter(|template| has_tools && template.chain.iter().all(|id| self.cache.is_held(id)))
+            .map(|template| (template.version, fetch.lookup.clone()));
         let job = PromptJob {
+            is_use_reported: early_use.is_some(),
             layout: fetch.layout.clone(),
             template,
             lookup_id,
@@ -94,6 +103,13 @@ impl Submitter {
         };
         let is_long_prefill = self.work.is_long_prefill(&job);
         self.work.push_prompt(job)?;
+        if early_use.is_some() {
+            self.cache.request_write(WriteRequest {
+                blocks: Vec::new(),
+                is_background: false,
+                template_use: early_use,
+            });
+        }
         self.env.platform.spawn(fetch.run());
         Ok(Completion {
             is_long_prefill,

@@ -26,6 +26,8 @@ use crate::trust::accepted_header::AcceptedHeader;
 pub struct PromptJob {
     pub layout: Layout,
     pub template: Option<Arc<Template>>,
+    /// The use of `template` was reported at the submission.
+    pub is_use_reported: bool,
     pub lookup_id: LookupId,
     pub lookup: Lookup,
     pub prompt: Prompt,

@@ -1,5 +1,5 @@
 //! Gives the one engine to prompts, then to jobs that other boxes wait for, then to the household's
-//! idle work, and last to copies of templates.
+//! idle work, to copies of templates, and last to the prefixes of client profiles.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 use crate::background::runner::JobRunner;
 use crate::cache::BlockCache;
 use crate::cache::decoded::SNAPSHOT_TOKENS_PER_DECODED_TOKEN;
+use crate::client_profiles::ProfilePreparer;
 use crate::environment::Environment;
 use crate::household::Household;
 use crate::prompt::answer::{Outcome, PromptRunner};
@@ -33,6 +34,7 @@ pub struct Scheduler {
     household: Arc<Household>,
     prompt_runner: Arc<PromptRunner>,
     job_runner: Arc<JobRunner>,
+    profile_preparer: Arc<ProfilePreparer>,
 }
 
 impl Scheduler {
@@ -109,8 +111,12 @@ impl Scheduler {
         }
     }
 
-    /// Keeps the most likely prefix in the engine until `interrupt` is cancelled.
+    /// Prepares the client profiles, and then keeps the most likely prefix in the engine until `interrupt` is cancelled.
     async fn run_idle_period(&self, sequence: &mut EngineSequence, interrupt: &CancellationToken) {
+        if let Err(error) = (self.profile_preparer.prepare_blocks(sequence, interrupt)).await {
+            log_engine_error(&error);
+            erase_state(sequence).await;
+        }
         let mut preload_at = Some(Instant::now() + PRELOAD_DELAY);
         while let Some(deadline) = preload_at.take()
             && interrupt

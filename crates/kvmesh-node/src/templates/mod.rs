@@ -1,6 +1,7 @@
 //! The templates that this box knows as text, and their tokens and blocks.
 
 pub mod library;
+pub mod profiles;
 mod prompts;
 pub mod published;
 pub mod withdrawal;
@@ -20,6 +21,7 @@ use kvmesh_net::mesh::{Mesh, PublishedTemplate};
 use parking_lot::Mutex;
 
 use self::library::Library;
+use self::profiles::ProfileCache;
 use self::published::{PublishedText, PublishedTexts};
 use crate::environment::Environment;
 
@@ -54,6 +56,8 @@ pub struct TemplateRegistry {
     /// What `published` was derived from, in name order.
     #[new(default)]
     loaded_templates: Mutex<Vec<PublishedTemplate>>,
+    #[new(default)]
+    profile_cache: Mutex<ProfileCache>,
     #[new(default)]
     resident_texts: Mutex<Vec<String>>,
     #[new(default)]

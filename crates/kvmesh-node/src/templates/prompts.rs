@@ -83,7 +83,9 @@ impl TemplateRegistry {
             !published.is_staged
                 && prefix.is_some_and(|prefix| message.content.as_bytes().starts_with(prefix))
         };
-        if texts.iter().any(shares_more) {
+        let follows_profile =
+            marked_text.is_empty() && self.has_only_public_paragraphs(&message.content);
+        if follows_profile || texts.iter().any(shares_more) {
             usize::MAX
         } else {
             offset

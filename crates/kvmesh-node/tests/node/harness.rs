@@ -368,7 +368,7 @@ impl TestMesh {
 }
 
 /// Uses an empty engine, without interruption.
-async fn compute_reference_answer(request: &CompletionRequest) -> Vec<u8> {
+pub async fn compute_reference_answer(request: &CompletionRequest) -> Vec<u8> {
     let Model {
         tokenizer,
         mut engine,

@@ -5,6 +5,7 @@ mod altered_messages;
 mod attestation;
 mod busy_boxes;
 mod caching;
+mod client_profiles;
 mod exhaustion;
 mod fetching;
 mod file_errors;

@@ -45,12 +45,13 @@ pub struct AnswerSummary {
 }
 
 /// What a response says about the template that the box inserted.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct TemplateSummary {
     /// Of a published template.
     pub version: Option<u64>,
     /// `None` on a box without a mesh.
     pub is_current: Option<bool>,
+    pub client_profile: Option<kvmesh_node::ProfileVersion>,
 }
 
 impl AnswerSummary {
@@ -62,6 +63,10 @@ impl AnswerSummary {
         }
         if let Some(is_current) = self.template.is_current {
             object["is_template_current"] = is_current.into();
+        }
+        if let Some(profile) = &self.template.client_profile {
+            object["client_profile"] = profile.name.as_str().into();
+            object["client_profile_version"] = profile.version.into();
         }
         if !self.prompt_changes.is_empty() {
             object["prompt_changes"] = serde_json::json!(self.prompt_changes);
@@ -281,7 +286,7 @@ impl Answer {
                 finish_reason,
                 wait: self.wait_timer.finish_wait(),
                 sources: self.sources,
-                template: self.template,
+                template: self.template.clone(),
                 prompt_changes: self.prompt_changes.clone(),
                 completion_tokens: self.completion_tokens,
                 load_duration: self.load_duration,

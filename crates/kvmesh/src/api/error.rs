@@ -9,7 +9,8 @@ use kvmesh_engine::EngineError;
 use kvmesh_node::{SelectError, SubmitError};
 use serde_json::{Value, json};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{message}")]
 pub struct ApiError {
     status: StatusCode,
     message: String,

@@ -68,6 +68,7 @@ impl Server {
         headers: HeaderMap,
         generation: Generation,
     ) -> Result<Answer, ApiError> {
+        (self.recorder).record_prompt(generation.model_name.as_deref(), &generation.prompt);
         let wait_timer = generation.wait_timer.clone();
         let permits = (self.admission).admit_request(&generation.prompt, &generation.format)?;
         let result = self.submit_generation(&headers, generation).await;
@@ -161,6 +162,7 @@ impl Server {
             TemplateSummary {
                 version: model.template_version,
                 is_current: model.is_template_current,
+                client_profile: model.client_profile,
             },
             wait_timer,
         )

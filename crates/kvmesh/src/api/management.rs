@@ -79,6 +79,7 @@ async fn get_local_status(
         probe.as_deref(),
     );
     status.session_id = Some(server.access_policy.derive_session_id());
+    status.recording_time_s = (server.recorder.get_remaining_time()).map(|time| time.as_secs());
     status.plain_http_warning = server.access_policy.describe_plain_exposure();
     Ok(Json(status))
 }

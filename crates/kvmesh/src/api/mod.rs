@@ -9,6 +9,7 @@ mod dashboard;
 mod error;
 mod field_names;
 mod generation;
+mod household_cost;
 mod json_limits;
 mod management;
 mod memory_limits;
@@ -17,6 +18,7 @@ mod metrics;
 pub(crate) mod named_templates;
 mod ollama;
 mod openai;
+mod recording;
 mod records;
 mod request;
 mod sampling;
@@ -46,6 +48,8 @@ use crate::status::{Poller, Reporter, answer_status_requests};
 use access::AccessPolicy;
 use admission::Admission;
 use error::ApiError;
+use recording::Recorder;
+pub use recording::parse_recording;
 pub use shutdown::Shutdown;
 pub(crate) use tls::{create_plain_refusal_router, create_tls_router};
 
@@ -55,6 +59,7 @@ struct Server {
     admission: Admission,
     schema_queue: ProcessQueue,
     disk: Arc<dyn Disk>,
+    recorder: Recorder,
     reporter: Reporter,
     outage_probe: OutageProbe,
     grant_ledger: Arc<GrantLedger>,
@@ -93,6 +98,7 @@ pub async fn create_router(
         admission: Admission::new(config.http.queue_capacity),
         schema_queue: ProcessQueue::default(),
         disk: platform.disk.clone(),
+        recorder: Recorder::default(),
         reporter,
         outage_probe: OutageProbe::default(),
         grant_ledger,
@@ -123,6 +129,8 @@ pub async fn create_router(
         .merge(dashboard::create_router())
         .merge(management::create_router())
         .merge(named_templates::create_router())
+        .merge(household_cost::create_router())
+        .merge(recording::create_router())
         .merge(records::create_router())
         .with_state(server);
     router

@@ -20,7 +20,7 @@ use serde_json::{Value, json};
 use super::body::{Integer, JsonBody, parse_object};
 use super::conversation::Conversation;
 use super::field_names::normalize_field_names;
-use super::request::{GenerationRequest, Route};
+use super::request::{GenerationRequest, Route, parse_chat};
 use super::streaming::{KEEP_ALIVE_INTERVAL, StreamFormat, encode_json_line, stream_answer};
 use super::unsupported::{SHOW_FIELDS, reject_fields};
 use super::{ApiError, Server};
@@ -167,7 +167,7 @@ async fn answer_chat(
 ) -> Result<Response, ApiError> {
     let request =
         GenerationRequest::new(body, Route::OllamaChat, &server.node.model_info().metadata)?;
-    let prompt = request.parse_chat()?;
+    let prompt = parse_chat(&request.body)?;
     answer_prompt(server, wait_timer, headers, request, prompt, Endpoint::Chat).await
 }
 

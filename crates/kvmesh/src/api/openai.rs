@@ -14,7 +14,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::body::{JsonBody, StringList, parse_object};
-use super::request::{GenerationRequest, Route};
+use super::request::{GenerationRequest, Route, parse_chat};
 use super::streaming::{StreamFormat, encode_json_line, stream_answer};
 use super::{ApiError, Server};
 use crate::answer::{AnswerEvent, AnswerSummary, CompleteAnswer, GeneratedCall};
@@ -81,7 +81,7 @@ async fn create_chat_completion(
 ) -> Result<Response, ApiError> {
     let request =
         GenerationRequest::new(body, Route::OpenAiChat, &server.node.model_info().metadata)?;
-    let prompt = request.parse_chat()?;
+    let prompt = parse_chat(&request.body)?;
     let prompt = prompt.ok_or_else(|| ApiError::bad_request("messages must not be empty"))?;
     answer_prompt(server, wait_timer, headers, request, prompt).await
 }

@@ -88,7 +88,9 @@ async fn preview_edit(
         .sum();
     let tokens_per_s = server.node.get_status().prefill_tokens_per_s;
     let free_token_count = (server.node.model_info().context_tokens).saturating_sub(tokens.len());
+    let name = request.name.as_deref().unwrap_or_default();
     Ok(Json(Preview {
+        household_costs: server.predict_costs_of_edit(name, &request.new_text).await,
         token_count: tokens.len(),
         reused_token_count,
         invalidated_token_count: old_tokens.len() - reused_token_count,

@@ -81,18 +81,6 @@ impl GenerationRequest {
         Ok(Self { route, body })
     }
 
-    /// Returns `None` if there are no messages.
-    pub fn parse_chat(&self) -> Result<Option<Prompt>, ApiError> {
-        let fields: ChatFields = parse_object(&self.body)?;
-        let mut messages = convert_messages(fields.messages.unwrap_or_default())?;
-        if messages.is_empty() {
-            return Ok(None);
-        }
-        insert_system_text(&mut messages, fields.system.unwrap_or_default())?;
-        let tools = fields.tools.unwrap_or_default();
-        Ok(Some(Prompt::Chat { messages, tools }))
-    }
-
     pub fn into_generation(
         self,
         mut prompt: Prompt,
@@ -133,6 +121,18 @@ impl GenerationRequest {
             wait_timer,
         })
     }
+}
+
+/// Returns `None` if `body` has no messages.
+pub fn parse_chat(body: &Value) -> Result<Option<Prompt>, ApiError> {
+    let fields: ChatFields = parse_object(body)?;
+    let mut messages = convert_messages(fields.messages.unwrap_or_default())?;
+    if messages.is_empty() {
+        return Ok(None);
+    }
+    insert_system_text(&mut messages, fields.system.unwrap_or_default())?;
+    let tools = fields.tools.unwrap_or_default();
+    Ok(Some(Prompt::Chat { messages, tools }))
 }
 
 /// Clients put fields at either level: Open WebUI sends `num_predict` beside `options`, and

@@ -6,6 +6,7 @@ pub mod config;
 pub mod dashboard;
 pub mod doctor;
 pub mod naming;
+pub mod record;
 pub mod reset;
 pub mod share;
 pub mod status;

@@ -81,6 +81,23 @@ fn format_status(status: &LocalStatus) -> String {
         );
     }
     push_hidden_count(&mut rows, templates.len(), "kvmesh status --json");
+    for profile in &node.client_profiles {
+        let (name, saved_count, count) = (
+            &profile.name,
+            profile.saved_token_count,
+            profile.token_count,
+        );
+        rows.push(
+            "Client profile",
+            format!("{name}: {saved_count} of {count} tokens prepared"),
+        );
+    }
+    if let Some(time_s) = status.recording_time_s {
+        rows.push(
+            "Recording",
+            format!("requests are recorded for at most {time_s} s more"),
+        );
+    }
     for name in &status.shared_texts {
         rows.push("Shared text", name);
     }

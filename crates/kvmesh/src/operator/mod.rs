@@ -1,5 +1,7 @@
 //! The operator's commands. They sign changes on the operator's machine, and hand them to any box.
 
+mod client_preview;
+mod client_profile;
 mod enrolment;
 mod invitation;
 mod journal;
@@ -51,6 +53,9 @@ pub(crate) enum Command {
     /// Publish and manage the texts whose state boxes share
     #[command(subcommand)]
     Template(template::Command),
+    /// Let every box compute the text that a client, such as Home Assistant, sends in every home
+    #[command(subcommand)]
+    Client(client_profile::Command),
 }
 
 pub(crate) async fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
@@ -62,6 +67,7 @@ pub(crate) async fn run_command(command: Command, output: Output) -> anyhow::Res
         Command::Members(options) => membership::list_members(&options, output),
         Command::Revoke(options) => membership::revoke_box(options, output),
         Command::Quorum(command) => quorum::run_command(command, output),
+        Command::Client(command) => client_profile::run_command(command, output).await,
         Command::Template(command) => template::run_command(command, output),
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::Context;
 use similar::{ChangeTag, TextDiff};
 
+use super::client_preview::print_rebuild_cost;
 use crate::admin_messages::{PREVIEW_PATH, Preview, PreviewRequest};
 use crate::client::Client;
 use crate::status::building::TemplateAdoption;
@@ -66,6 +67,16 @@ pub fn preview_cost(
     );
     if let Some(compute_time_s) = preview.compute_time_s.filter(|time_s| *time_s >= 1.0) {
         eprintln!("A box that has not computed it needs about {compute_time_s:.0} s.");
+    }
+    if old_text != Some(new_text) {
+        for cost in &preview.household_costs {
+            print_rebuild_cost(cost, preview.reused_token_count);
+        }
+        if old_text.is_some() && preview.household_costs.is_empty() {
+            eprintln!(
+                "Each household also computes its own system text and tools again, which can take minutes."
+            );
+        }
     }
     Ok(preview)
 }

@@ -30,6 +30,8 @@ pub struct LocalStatus {
     pub problems: Vec<Problem>,
     /// Present if plain HTTP is accepted from the mesh's network.
     pub plain_http_warning: Option<String>,
+    /// The time left of `kvmesh client record`, while that is running.
+    pub recording_time_s: Option<u64>,
     /// Why the model's state is reused less than fully, if it is.
     pub reuse_limitation: Option<String>,
     #[serde(default)]
@@ -179,6 +181,7 @@ impl LocalStatus {
             }),
             session_id: None,
             plain_http_warning: None,
+            recording_time_s: None,
             problems,
             state_bytes_per_token: node.model_info().state_bytes_per_token,
             uncoded_state_reason: node.model_info().uncoded_state_reason.clone(),

@@ -7,6 +7,7 @@ mod ask;
 mod bad_input;
 mod building_view;
 mod card;
+mod client_profiles;
 mod commands;
 #[path = "../common/mod.rs"]
 mod common;

@@ -48,7 +48,11 @@ export async function refreshBox() {
   const [status, models] = await Promise.all([fetchJson("status"), fetchJson("v1/models")]);
   const { report, node } = status;
   getElement("identity").textContent = [status.membership?.label, report.model_name].filter(Boolean).join(" · ");
-  renderChildren("box-problems", status.problems.map((problem) => createMessage("problem", problem.message)));
+  const messages = status.problems.map((problem) => problem.message);
+  if (status.recording_time_s != null) {
+    messages.unshift(`The box's owner is recording the system text and tools of each request, but not the conversation, for at most ${formatDuration(status.recording_time_s)} more.`);
+  }
+  renderChildren("box-problems", messages.map((message) => createMessage("problem", message)));
   renderTotals("box-totals", [
     ["Prompts since start", node.prompt_count],
     ["Waiting time saved", formatDuration(node.saved_time_s)],
@@ -68,6 +72,11 @@ export async function refreshBox() {
       formatTemplateName(template),
       "The operator",
       `${template.saved_token_count} of ${template.token_count} tokens`,
+    ]),
+    ...node.client_profiles.map((profile) => [
+      `Client profile ${profile.name}, version ${profile.version}`,
+      "The operator",
+      `${profile.saved_token_count} of ${profile.token_count} tokens`,
     ]),
     ...status.shared_texts.map((name) => [name, report.is_sharing ? "You" : "Nobody, while sharing is off", "Not tracked"]),
   ]);

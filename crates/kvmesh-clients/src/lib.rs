@@ -1,0 +1,16 @@
+//! A client profile lists the parts of a client's requests that are equal in every home. A request
+//! that has such parts is rendered with them first, so that a box can compute them in advance.
+//! Nothing here performs I/O. See journal/client-profiles.md.
+
+mod arrangement;
+mod derivation;
+mod prefix_plan;
+mod profile;
+mod recording;
+#[cfg(test)]
+mod tests;
+
+pub use arrangement::ProfileMatch;
+pub use derivation::{Derivation, DerivationError, DerivationOptions, derive_profile};
+pub use profile::{ClientProfile, PreparedPrefix, ProfileError, get_tool_name};
+pub use recording::Recording;

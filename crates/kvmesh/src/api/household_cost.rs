@@ -1,0 +1,111 @@
+//! Predicts what the usual request of a client profile costs a household, for the operator's previews.
+//! It uses only the profile, and nothing that this box's own household has sent.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::routing::post;
+use axum::{Json, Router};
+use kvmesh_clients::ClientProfile;
+use kvmesh_node::SamplePrompt;
+
+use super::body::JsonBody;
+use super::json_limits::check_count;
+use super::records::get_mesh;
+use super::{ApiError, Server};
+use crate::admin_messages::{HouseholdCost, PROFILE_PREVIEW_PATH, ProfilePreviewRequest};
+
+/// A tool call, its result and a short reply.
+const MIN_FREE_TOKENS: usize = 256;
+
+pub fn create_router() -> Router<Arc<Server>> {
+    Router::new().route(PROFILE_PREVIEW_PATH, post(preview_profile))
+}
+
+/// Returns a cost for each of the profile's templates that has a text.
+async fn preview_profile(
+    State(server): State<Arc<Server>>,
+    JsonBody(request): JsonBody<ProfilePreviewRequest>,
+) -> Result<Json<Vec<HouseholdCost>>, ApiError> {
+    let max_bytes = kvmesh_log::client_profiles::MAX_PROFILE_BYTES;
+    check_count("the profile", request.text.len(), max_bytes, "bytes")?;
+    let profile = ClientProfile::decode(&request.text)
+        .map_err(|error| ApiError::bad_request(error.to_string()))?;
+    let mut costs = Vec::new();
+    for name in &profile.templates {
+        let template = get_mesh(&server)?.log().get_published_template(name);
+        if let Some(text) = template.and_then(|template| template.text.or(template.staged_text)) {
+            costs.extend(
+                server
+                    .predict_cost(&request.name, &profile, name, &text)
+                    .await?,
+            );
+        }
+    }
+    Ok(Json(costs))
+}
+
+impl Server {
+    /// Returns a cost for each profile that is prepared on the template `name`, if that had `text`.
+    /// A profile whose request this box cannot tokenize must not prevent the edit, and is skipped.
+    pub(super) async fn predict_costs_of_edit(&self, name: &str, text: &str) -> Vec<HouseholdCost> {
+        let mut costs = Vec::new();
+        for profile in self.node.get_client_profiles() {
+            if profile.content.templates.iter().any(|other| other == name) {
+                costs.extend(
+                    self.predict_cost(&profile.id.name, &profile.content, name, text)
+                        .await
+                        .unwrap_or_default(),
+                );
+            }
+        }
+        costs
+    }
+
+    async fn predict_cost(
+        &self,
+        profile_name: &str,
+        profile: &ClientProfile,
+        template_name: &str,
+        template_text: &str,
+    ) -> Result<Option<HouseholdCost>, ApiError> {
+        let Some(prefix) = profile.prefixes.first() else {
+            return Ok(None);
+        };
+        let _permit = self.admission.admit_lookup()?;
+        let tokenizer = self.node.tokenizer().clone();
+        let arguments = (template_text.to_owned(), profile.clone(), prefix.clone());
+        let task = tokio::task::spawn_blocking(move || {
+            let (text, profile, prefix) = arguments;
+            let sample = SamplePrompt::encode(&*tokenizer, &text, &profile, &prefix)?;
+            anyhow::Ok((sample, tokenizer.encode_template(&text)?.len()))
+        });
+        let (sample, template_token_count) = (task.await.unwrap_or_else(|error| Err(error.into())))
+            .map_err(|error| {
+                ApiError::bad_request(format!(
+                    "cannot tokenize the usual request of the client profile {profile_name:?}: {error}"
+                ))
+            })?;
+        let public_token_count = sample.public_tokens.len();
+        let prepared_token_count = public_token_count.saturating_sub(template_token_count) as f64
+            * profile.compute_plan_size_ratio();
+        let mesh = get_mesh(self)?;
+        let other_contexts = (mesh.list_context_sizes().into_iter())
+            .filter_map(|(member, tokens)| (member.id != mesh.local_id()).then_some(tokens));
+        let small_contexts: Vec<_> = (other_contexts
+            .chain([self.node.model_info().context_tokens]))
+        .filter(|context_tokens| sample.token_count + MIN_FREE_TOKENS > *context_tokens)
+        .collect();
+        Ok(Some(HouseholdCost {
+            profile_name: profile_name.to_owned(),
+            template_name: template_name.to_owned(),
+            prompt_token_count: sample.token_count,
+            private_token_count: sample.token_count - public_token_count,
+            prepared_token_count: prepared_token_count as usize,
+            prefill_tokens_per_s: self.node.get_status().prefill_tokens_per_s,
+            state_bytes_per_token: self.node.model_info().state_bytes_per_token,
+            small_context_box_count: small_contexts.len(),
+            min_context_tokens: small_contexts.into_iter().min(),
+        }))
+    }
+}
