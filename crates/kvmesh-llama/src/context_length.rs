@@ -5,8 +5,8 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 pub const MIN_DEFAULT_CONTEXT_TOKENS: usize = 4096;
-/// Holds the prompt of a home with many devices. A longer one would take too long to compute.
-const MAX_DEFAULT_CONTEXT_TOKENS: usize = 8192;
+/// 8,192 tokens hold the prompt of a home with many devices, and 12,288 a chat after Open WebUI's tools.
+const LONG_DEFAULT_CONTEXT_TOKENS: [usize; 2] = [12_288, 8192];
 /// What a box needs besides the weights and the context's state if all its buffers are full, as
 /// `python3 -m bench measure memory` prints it.
 const BUFFER_BYTES: u64 = 330_000_000;
@@ -21,13 +21,12 @@ pub fn select_context_tokens(
     state_bytes_per_token: u64,
     memory_bytes: u64,
 ) -> usize {
-    let state_bytes = MAX_DEFAULT_CONTEXT_TOKENS as u64 * state_bytes_per_token;
-    let required_bytes = weight_bytes + state_bytes + BUFFER_BYTES;
-    if required_bytes as f64 <= (1.0 - FREE_MEMORY_SHARE) * memory_bytes as f64 {
-        MAX_DEFAULT_CONTEXT_TOKENS
-    } else {
-        MIN_DEFAULT_CONTEXT_TOKENS
-    }
+    let fits = |context_tokens: &usize| {
+        let state_bytes = *context_tokens as u64 * state_bytes_per_token;
+        let required_bytes = weight_bytes + state_bytes + BUFFER_BYTES;
+        required_bytes as f64 <= (1.0 - FREE_MEMORY_SHARE) * memory_bytes as f64
+    };
+    (LONG_DEFAULT_CONTEXT_TOKENS.into_iter().find(fits)).unwrap_or(MIN_DEFAULT_CONTEXT_TOKENS)
 }
 
 pub fn select_max_fetched_bytes(memory_bytes: u64) -> usize {

@@ -39,7 +39,7 @@ pub struct ModelConfig {
     pub path: Option<PathBuf>,
     /// The name that clients use. It lets a box change its file without breaking clients.
     pub name: Option<String>,
-    /// The default is 8192 if the box's memory holds that with the model, and otherwise 4096.
+    /// The default is the longest of 12288, 8192 and 4096 that the box's memory holds with the model.
     pub context_tokens: Option<usize>,
     /// The default is the number of CPUs, at most 4.
     pub thread_count: Option<usize>,

@@ -134,6 +134,8 @@ pub fn run_workload(options: RunOptions) -> Result<ExitCode> {
         .tempdir_in(parent_directory)?;
     let engine = EngineSettings {
         model_path: model_path.map(std::path::absolute).transpose()?,
+        // As on a box with 512 MB.
+        context_tokens: Some(kvmesh::config::MIN_DEFAULT_CONTEXT_TOKENS),
         ..EngineSettings::default()
     };
     let cluster = ProcessCluster::new(&settings, engine, directory.path())?;

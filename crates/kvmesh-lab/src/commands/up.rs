@@ -40,6 +40,9 @@ pub struct MeshOptions {
     /// A GGUF model [default: the stand-in engine]
     #[arg(long, value_name = "FILE")]
     pub(super) model: Option<PathBuf>,
+    /// The model's context [default: that of a box with this machine's memory]
+    #[arg(long, value_name = "COUNT", requires = "model")]
+    context_tokens: Option<usize>,
     /// The rate of every link
     #[arg(long, value_name = "RATE", default_value_t = 8.0, value_parser = parse_positive_number)]
     pub(super) link_mbps: f64,
@@ -127,6 +130,7 @@ pub async fn start_mesh(
     });
     let engine = EngineSettings {
         model_path: model_path.transpose()?,
+        context_tokens: options.context_tokens,
         prefill_tokens_per_s: options.prefill_tokens_per_s,
         has_no_delay: options.no_compute_delay,
     };

@@ -17,7 +17,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use futures::future::try_join_all;
-use kvmesh::config::{Config, MIN_DEFAULT_CONTEXT_TOKENS, StandInSettings};
+use kvmesh::config::{Config, StandInSettings};
 use kvmesh_core::trace::Event;
 use kvmesh_net::mesh::Operator;
 use kvmesh_platform::Disk;
@@ -48,6 +48,8 @@ const DISCOVERY_POLL_INTERVAL: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub struct EngineSettings {
     pub model_path: Option<PathBuf>,
+    /// Of a real model. `None` is the product's default.
+    pub context_tokens: Option<usize>,
     pub prefill_tokens_per_s: Option<f64>,
     pub has_no_delay: bool,
 }
@@ -267,13 +269,13 @@ impl ProcessCluster {
         config.lab.trace_file = Some(self.nodes[node].get_trace_path());
         let EngineSettings {
             model_path,
+            context_tokens,
             prefill_tokens_per_s,
             has_no_delay,
         } = &self.engine;
         if model_path.is_some() {
             config.model.path.clone_from(model_path);
-            // As on a box with 512 MB.
-            config.model.context_tokens = Some(MIN_DEFAULT_CONTEXT_TOKENS);
+            config.model.context_tokens = *context_tokens;
             // The nodes share this machine's CPUs, and idle ggml threads spin.
             config.model.thread_count = Some(1);
             config.lab.throttle_tokens_per_s = *prefill_tokens_per_s;
