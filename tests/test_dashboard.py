@@ -115,7 +115,7 @@ def mesh(tmp_path: Path) -> Iterator[RestartableMesh]:
 def model_nodes(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[Node]]:
     """Three boxes with the real model and without replication. Fetching is faster than their prefill."""
     assert MODEL_PATH.exists(), "run scripts/get-model.sh first"
-    options = ["--nodes", "3", "--link-mbps", "100", "--prefill-tokens-per-s", "60"]
+    options = ["--nodes", "3", "--link-mbps", "100", "--prefill-tokens-per-s", "60", "--context-tokens", "4096"]
     with run_mesh(BINARY_DIRECTORY, tmp_path_factory.mktemp("model-mesh"), *options) as nodes:
         yield nodes
 

@@ -102,6 +102,7 @@ def nodes(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[Node]]:
     directory: Path = tmp_path_factory.mktemp("mesh")
     # Links carry 540 tokens of state per second, so fetching beats the throttled prefill.
     options = ["--nodes", str(NODE_COUNT), "--link-mbps", "100", "--prefill-tokens-per-s", "60"]
+    options += ["--context-tokens", "4096"]
     with run_mesh(BINARY_DIRECTORY, directory, *options) as started_nodes:
         yield started_nodes
 
@@ -157,7 +158,7 @@ def test_full_context_is_saved_within_the_memory_limit(tmp_path: Path) -> None:
     system_text = " ".join(f"Room {index} is open." for index in range(100, 600))
     messages = [{"role": "system", "content": system_text}, {"role": "user", "content": "Which room is open?"}]
     request = {"messages": messages, "max_tokens": 8}
-    with run_mesh(BINARY_DIRECTORY, tmp_path, "--nodes", "1") as [node]:
+    with run_mesh(BINARY_DIRECTORY, tmp_path, "--nodes", "1", "--context-tokens", "4096") as [node]:
         print(f"peak RSS after the start: {read_peak_rss_mb(node.pid):.0f} MB")
         cold = send_chat(node.url, request)
         assert cold.usage_chunk["usage"]["prompt_tokens"] > 4000

@@ -83,7 +83,8 @@ mod tests {
             // What Linux reports on a box with 1 GB.
             (small_model, 906, 8192),
             (large_model, 1024, 4096),
-            (large_model, 1846, 8192),
+            (large_model, 1536, 8192),
+            (large_model, 1846, 12_288),
         ] {
             let actual = select_context_tokens(weight_bytes, token_bytes, memory_mib << 20);
             assert_eq!(actual, expected, "{weight_bytes} bytes in {memory_mib} MiB");
