@@ -15,7 +15,7 @@ use json_mutator::replace_json_value;
 use message_mutator::add_random_rules;
 pub use targets::mesh::list_intercepted_subjects;
 use targets::{
-    answer, codec, files, formats, grammar, llama, log, member, mesh, requests, storage,
+    answer, clients, codec, files, formats, grammar, llama, log, member, mesh, requests, storage,
 };
 
 type Mutator = fn(&[u8], &mut StdRng) -> Option<Vec<u8>>;
@@ -42,6 +42,11 @@ pub const TARGETS: &[Target] = &[
         replace_json_value,
     ),
     define_target("chat_template", llama::check_chat_template, replace_byte),
+    define_target(
+        "client_profiles",
+        clients::check_client_profile,
+        replace_json_value,
+    ),
     define_target("coded_state", codec::check_coded_state, replace_byte),
     define_target("configuration", files::check_configuration, replace_byte),
     define_target(

@@ -31,7 +31,7 @@ mod viewer;
 mod web_names;
 mod wifi;
 
-pub use api::{Shutdown, create_router};
+pub use api::{Shutdown, create_router, parse_recording};
 pub use cli::{run_main, run_main_from};
 pub use commands::config::apply_assignments;
 pub use model::load_model;

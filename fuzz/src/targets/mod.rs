@@ -1,4 +1,5 @@
 pub mod answer;
+pub mod clients;
 pub mod codec;
 pub mod files;
 pub mod formats;
