@@ -1,0 +1,145 @@
+"""Compare one box with llama-server through HTTP: cold prompts, warm questions, decoding and tool calls.
+
+Needs scripts/get-model.sh and `cargo build --release`. Run it under `taskset`. Each round has new
+texts, and alternates between the servers case by case. Prints medians and ranges.
+"""
+
+import argparse
+import json
+import os
+import random
+import socket
+import statistics
+import subprocess
+import tempfile
+import time
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from bench.harness.lab_mesh import (
+    BINARY_DIRECTORY,
+    MODEL_PATH,
+    read_url,
+    run_process,
+    send_chat,
+    wait_for_endpoint,
+    wait_until,
+)
+from bench.harness.real_model import create_request, create_system_text
+
+CONTEXT_TOKENS = 8192
+# Lets a server finish its work after an answer, such as saving blocks.
+IDLE_TIME_S = 0.7
+TOPICS = ["winter", "summer", "parties", "repairs", "visitors", "children", "music", "cooking", "pets"]
+ROOMS = ["Kitchen", "Bedroom", "Hall", "Study", "Bathroom", "Balcony"]
+DEVICES = ["Ceiling Light", "Reading Lamp", "Fan", "Heater", "Blinds", "Speaker"]
+STRING, INTEGER = {"type": "string"}, {"type": "integer"}
+# Each tool's parameters, and a command that needs it.
+TOOLS: dict[str, tuple[dict[str, Any], str]] = {
+    "turn_on": ({"device": STRING}, "Turn on the {room} {device}."),
+    "turn_off": ({"device": STRING}, "Switch off the {room} {device}."),
+    "set_brightness": ({"device": STRING, "percent": INTEGER}, "Dim the {room} Reading Lamp to {number} percent."),
+    "set_temperature": ({"room": STRING, "degrees": INTEGER}, "Set the {room} to {number} degrees."),
+    "set_fan_speed": (
+        {"device": STRING, "speed": {"type": "string", "enum": ["low", "medium", "high"]}},
+        "Set the {room} Fan to high.",
+    ),
+    "start_timer": ({"minutes": INTEGER, "label": STRING}, "Start a timer of {number} minutes for the pasta."),
+    "add_to_shopping_list": ({"items": {"type": "array", "items": STRING}}, "Add rice and olive oil to my list."),
+    "play_music": ({"query": STRING, "room": STRING}, "Play some jazz in the {room}."),
+    "get_weather": ({"city": STRING}, "What is the weather in Lisbon?"),
+    "start_vacuum": ({"room": STRING}, "Vacuum the {room}."),
+}
+
+
+@contextmanager
+def run_box(arguments: argparse.Namespace) -> Iterator[str]:
+    with tempfile.TemporaryDirectory() as directory:
+        config_path, data_directory = Path(directory, "kvmesh.toml"), Path(directory, "data")
+        config_path.write_text(f"[model]\nthread_count = {arguments.threads}\ncontext_tokens = {CONTEXT_TOKENS}\n")
+        command = [arguments.binary, "serve", "--config", config_path, "--data-directory", data_directory]
+        command += ["--model", arguments.model, "--http-address", "127.0.0.1:0", "--mesh-address", "127.0.0.1:0"]
+        with run_process([*map(str, command), "--log-level", "error"]) as process:
+            url = wait_for_endpoint(process, data_directory)["url"]
+            wait_until(lambda: read_url(f"{url}/healthz"), "the box is ready")
+            yield url
+
+
+@contextmanager
+def run_llama_server(arguments: argparse.Namespace) -> Iterator[str]:
+    with socket.create_server(("127.0.0.1", 0)) as reservation:
+        port = reservation.getsockname()[1]
+    command = [arguments.llama_server, "-m", arguments.model, "-t", arguments.threads, "-c", CONTEXT_TOKENS]
+    command += ["--port", port, "--parallel", 1, "--cache-ram", 0, "--flash-attn", arguments.flash_attention]
+    url = f"http://127.0.0.1:{port}"
+    with run_process(list(map(str, command)), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as server:
+        wait_until(lambda: server.poll() is not None or read_url(f"{url}/health"), "llama-server is ready")
+        yield url
+
+
+def list_text_cases(seed: int, token_count: int) -> Iterator[tuple[str, dict[str, Any]]]:
+    rules = " ".join(create_system_text(100 * seed + token_count + index) for index in range(4)).split(". ")
+    # A rule has 9 tokens. The length varies, so that the text ends anywhere in a slice.
+    system_text = ". ".join(rules[: token_count // 9 + seed % 7]) + "."
+    for index, topic in enumerate(random.Random(seed).sample(TOPICS, 5)):
+        question = f"{topic.title()} matter here. Write a long story about that for the residents."
+        yield f"{'Question' if index else 'Prefill'} at {token_count}", create_request(system_text, question)
+
+
+def list_tool_cases(seed: int) -> Iterator[tuple[str, dict[str, Any]]]:
+    rng = random.Random(seed)
+    devices = "\n".join(f"- {room} {device}" for room in rng.sample(ROOMS, len(ROOMS)) for device in DEVICES)
+    tools = []
+    for name, (properties, _) in TOOLS.items():
+        parameters = {"type": "object", "properties": properties, "required": list(properties)[:1]}
+        function = {"name": name, "description": name.replace("_", " ").capitalize(), "parameters": parameters}
+        tools.append({"type": "function", "function": function})
+    for index, (_, command) in enumerate(rng.sample(list(TOOLS.values()), len(TOOLS))):
+        text = command.format(room=rng.choice(ROOMS), device=rng.choice(DEVICES), number=rng.randint(15, 25))
+        request = create_request(f"You control a home with these devices:\n{devices}", text)
+        yield "Tool call" if index else "", {**request, "tools": tools, "max_tokens": 80}
+
+
+def format_samples(values: list[float]) -> str:
+    return f"{statistics.median(values):.4g} ({min(values):.4g} to {max(values):.4g})"
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--llama-server", default="llama-server", help="the executable")
+    parser.add_argument("--flash-attention", default="on", help="llama-server's --flash-attn")
+    parser.add_argument("--binary", type=Path, default=BINARY_DIRECTORY / "kvmesh")
+    parser.add_argument("--model", type=Path, default=MODEL_PATH)
+    parser.add_argument("--threads", type=int, default=min(4, len(os.sched_getaffinity(0))))
+    parser.add_argument("--tokens", type=int, nargs="*", default=[1200, 4000], help="the system messages' lengths")
+    parser.add_argument("--tools", action="store_true", help="also time complete tool calls")
+    parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3], help="one round each")
+    arguments = parser.parse_args()
+    # By case and server, in ms.
+    samples: dict[str, tuple[list[float], list[float]]] = defaultdict(lambda: ([], []))
+    with run_llama_server(arguments) as peer_url, run_box(arguments) as box_url:
+        for seed in arguments.seeds:
+            cases = [case for token_count in arguments.tokens for case in list_text_cases(seed, token_count)]
+            for name, request in cases + (list(list_tool_cases(seed)) if arguments.tools else []):
+                answers = []
+                for url in (peer_url, box_url):
+                    answers.append(send_chat(url, request))
+                    time.sleep(IDLE_TIME_S)
+                counts = [answer.usage_chunk["usage"]["completion_tokens"] for answer in answers]
+                print(json.dumps([name, counts, [round(answer.total_s, 3) for answer in answers]]), flush=True)
+                for index, (answer, count) in enumerate(zip(answers, counts, strict=True)):
+                    if name.startswith(("Prefill", "Question")):
+                        samples[name][index].append(1000 * answer.first_token_s)
+                        if min(counts) > 8:
+                            token_s = (answer.total_s - answer.first_token_s) / (count - 1)
+                            samples[f"Decode at {name.split()[-1]}"][index].append(1000 * token_s)
+                    # Calls of different lengths are not comparable.
+                    elif name and abs(counts[0] - counts[1]) <= 1:
+                        samples[name][index].append(1000 * answer.total_s)
+    print("| Case | Samples | llama-server (ms) | kvmesh (ms) | Ratio |\n| --- | --- | --- | --- | --- |")
+    for name, (peer_ms, box_ms) in sorted(samples.items()):
+        ratios = [peer / box for peer, box in zip(peer_ms, box_ms, strict=True)]
+        print(f"| {name} | {len(ratios)} | {' | '.join(map(format_samples, (peer_ms, box_ms, ratios)))} |")
