@@ -1,7 +1,4 @@
-mod link_arguments;
-
 fn main() {
-    link_arguments::main();
     let source_path = "src/ffi/try_tokenize.cpp";
     println!("cargo::rerun-if-changed={source_path}");
     cc::Build::new()

@@ -32,6 +32,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             context_tokens: Some(8192),
             thread_count: 1,
             state_format,
+            ..LlamaConfig::default()
         })
     };
     let (mut reference, tokenizer) = load_scorer(StateFormat::F16)?;

@@ -1,4 +1,5 @@
-//! The llama.cpp engine: GGUF models on the CPU, with state that is reusable bit for bit.
+//! The engine for GGUF models on the CPU, with state that is reusable bit for bit. llama.cpp
+//! describes and tokenizes a model, and `kvmesh-backend` computes it unless it rejects it.
 //!
 //! All `unsafe` code is in [`ffi`]. A [`session::LlamaSession`] is the synchronous engine, and
 //! [`worker`] runs it on its own thread.
@@ -8,6 +9,7 @@ mod chat_markers;
 pub mod chat_template;
 mod coded_state;
 mod context_length;
+mod draft;
 mod ffi;
 mod model_files;
 mod plain_text;
@@ -16,6 +18,7 @@ mod python_json;
 mod sampler;
 mod sampler_chain;
 mod scorer;
+mod sequence;
 mod session;
 mod special_tokens;
 pub mod state_layout;
@@ -29,6 +32,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use kvmesh_backend::{InstructionSet, InstructionSetError};
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_engine::{EngineError, Model, ModelInfo, StateReuse};
 use serde::{Deserialize, Serialize};
@@ -40,12 +44,15 @@ use crate::context_length::{
 use crate::ffi::Weights;
 use crate::model_files::hash_model_files;
 pub use crate::model_files::list_model_files;
+use crate::probe::ProbeReport;
 pub use crate::scorer::Scorer;
+use crate::sequence::{ALIGNED_BATCH_TOKENS, ExactSequence, FallbackSequence};
 use crate::session::LlamaSession;
+pub use crate::session::SMALL_MEMORY_SNAPSHOT_BYTES;
 use crate::tokenizer::LlamaTokenizer;
 
 /// Changes whenever this crate would compute other tokens or state for the same file.
-const FINGERPRINT_CONTEXT: &str = "kvmesh llama.cpp 0.1.161 fingerprint 1";
+const FINGERPRINT_CONTEXT: &str = "kvmesh llama.cpp 0.1.161 fingerprint 2";
 /// Small models gain little from more threads, and a box has four cores.
 const MAX_DEFAULT_THREAD_COUNT: usize = 4;
 pub const MAX_THREAD_COUNT: usize = 256;
@@ -53,18 +60,29 @@ pub const MAX_THREAD_COUNT: usize = 256;
 /// The data type of the keys and values. Boxes share state only if their formats are equal.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StateFormat {
-    /// `F16` in the engine, rounded so that about an eighth of the bytes describe it exactly. It
-    /// falls back to `F16` if the model has no calibration, or fails the check at load time.
+    /// Rounded so that about a quarter of the cache's bytes describe it exactly. Without a
+    /// calibration, or on llama.cpp's backend, it is like `F16`.
     #[default]
     #[serde(rename = "coded")]
     Coded,
-    /// With plain attention. Prefills about twice as fast as `Q8` on x86-64.
+    /// The 8-bit cache as it is. On llama.cpp's backend: f16, with plain attention.
     #[serde(rename = "f16")]
     F16,
-    /// With flash attention. Needs 53 % of the memory, flash and airtime of `F16`, and a head size
-    /// that is a multiple of 32.
+    /// The 8-bit cache as it is. On llama.cpp's backend: Q8_0, with flash attention.
     #[serde(rename = "q8_0")]
     Q8,
+}
+
+/// Measurements compare these. A box always uses the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Kernels {
+    /// Those that `KVMESH_INSTRUCTION_SET` names, or else the CPU's fastest.
+    #[default]
+    Selected,
+    /// AVX2 or NEON.
+    Baseline,
+    /// llama.cpp's, in the batches of releases up to 0.7.0. State is not reusable.
+    Llama,
 }
 
 #[derive(Clone, Debug)]
@@ -76,6 +94,7 @@ pub struct LlamaConfig {
     pub context_tokens: Option<usize>,
     pub thread_count: usize,
     pub state_format: StateFormat,
+    pub kernels: Kernels,
 }
 
 impl Default for LlamaConfig {
@@ -85,6 +104,7 @@ impl Default for LlamaConfig {
             model_path: PathBuf::new(),
             context_tokens: None,
             state_format: StateFormat::default(),
+            kernels: Kernels::default(),
             thread_count: core_count.min(MAX_DEFAULT_THREAD_COUNT),
         }
     }
@@ -101,6 +121,8 @@ pub enum LoadError {
     },
     #[error("this build needs a CPU with {0}; use the amd64-sse4 package (see install.md)")]
     UnsupportedCpu(&'static str),
+    #[error(transparent)]
+    InstructionSet(#[from] InstructionSetError),
     #[error("cannot read the model file {path}: {error}")]
     Read { path: PathBuf, error: io::Error },
     #[error("cannot use the model file {path}: {reason}")]
@@ -119,9 +141,7 @@ pub fn load_model(config: &LlamaConfig) -> Result<Model, LoadError> {
         tracing::info!("state is not coded: {reason}");
     }
     match &info.state_reuse {
-        StateReuse::AnyPosition
-        | StateReuse::WholeSlices
-        | StateReuse::Aligned { tokens: 1, .. } => {}
+        StateReuse::AnyPosition | StateReuse::WholeSlices => {}
         StateReuse::Aligned { tokens, reason } => {
             tracing::warn!("state is reused only at multiples of {tokens} tokens: {reason}");
         }
@@ -151,12 +171,16 @@ fn load_session(
     };
 
     let file_digest = hash_model_files(path)?;
-    let weights = Arc::new(Weights::load(path).map_err(reject_model)?);
+    let weights = match config.kernels {
+        Kernels::Llama => Weights::load_with_llama(path, Some("it is a reference".into())),
+        _ => Weights::load(path),
+    };
+    let weights = Arc::new(weights.map_err(reject_model)?);
     if hash_model_files(path)? != file_digest {
         return Err(reject_model("it changed while it was loaded".into()));
     }
     let select_default = || {
-        let token_bytes = weights.estimate_f16_bytes_per_token();
+        let token_bytes = weights.estimate_cache_bytes_per_token();
         select_context_tokens(
             weights.count_bytes(),
             token_bytes,
@@ -166,37 +190,47 @@ fn load_session(
     let context_tokens = (config.context_tokens.unwrap_or_else(select_default))
         .min(weights.get_trained_context_tokens());
     let tokenizer = LlamaTokenizer::new(weights.clone(), context_tokens).map_err(reject_model)?;
-    let capacity_tokens =
-        (context_tokens.max(probe::REQUIRED_CONTEXT_TOKENS)).min(weights.get_position_limit());
-    let create_session = |state_format, codec| {
-        let mut session = LlamaSession::new(
-            weights.clone(),
-            state_format,
-            codec,
-            capacity_tokens,
-            config.thread_count,
-        )?;
-        probe::probe_session(&mut session).map(|report| (session, report))
-    };
-    let create_coded_session = |calibration| {
-        let (codec, calibration_digest) = calibration::load_codec(path, &file_digest, calibration)?;
-        let (session, mut report) = create_session(StateFormat::Coded, Some(codec))
-            .map_err(|error| format!("the codec failed its check: {error}"))?;
-        if let StateReuse::Unsupported { reason } = report.state_reuse {
-            return Err(format!("the codec failed its check: {reason}"));
+    let mut uncoded_state_reason = (config.state_format != StateFormat::Coded)
+        .then(|| "model.state_format is not set to \"coded\"".to_owned());
+    let (session, report) = match weights.backend_model() {
+        Ok(model) => {
+            let instruction_set = match config.kernels {
+                Kernels::Baseline if cfg!(target_arch = "x86_64") => {
+                    InstructionSet::find_by_name("avx2")?
+                }
+                Kernels::Baseline => InstructionSet::find_by_name("neon")?,
+                _ => InstructionSet::select()?,
+            };
+            let create_session = |codec| {
+                let sequence =
+                    ExactSequence::new(model.clone(), codec, instruction_set, config.thread_count)
+                        .map_err(EngineError::Internal)?;
+                let capacity_tokens = context_tokens.max(probe::EXACT_PROBE_TOKENS);
+                let mut session =
+                    LlamaSession::new(weights.clone(), Box::new(sequence), capacity_tokens);
+                probe::probe_exact_session(&mut session).map(|report| (session, report))
+            };
+            let create_coded_session = |calibration| {
+                let (codec, digest) = calibration::load_codec(path, &file_digest, calibration)?;
+                let (session, mut report) = create_session(Some(codec))
+                    .map_err(|error| format!("the codec failed its check: {error}"))?;
+                report.digest = blake3::keyed_hash(digest.as_bytes(), report.digest.as_bytes());
+                Ok((session, report))
+            };
+            match uncoded_state_reason {
+                Some(_) => create_session(None)?,
+                None => create_coded_session(calibration::read_calibration(path)?).or_else(
+                    |reason| {
+                        uncoded_state_reason = Some(reason);
+                        create_session(None)
+                    },
+                )?,
+            }
         }
-        report.digest = blake3::keyed_hash(calibration_digest.as_bytes(), report.digest.as_bytes());
-        Ok((session, report))
-    };
-    let mut fallback_reason = None;
-    let (session, report) = match config.state_format {
-        StateFormat::Coded => {
-            create_coded_session(calibration::read_calibration(path)?).or_else(|reason| {
-                fallback_reason = Some(reason);
-                create_session(StateFormat::F16, None)
-            })?
+        Err(reason) => {
+            uncoded_state_reason.get_or_insert("the codec needs kvmesh's own backend".into());
+            create_fallback_session(&weights, config, context_tokens, reason)?
         }
-        state_format => create_session(state_format, None)?,
     };
 
     // The files hold the weights, the tokenizer and the chat template.
@@ -204,17 +238,7 @@ fn load_session(
     hasher
         .update(file_digest.as_bytes())
         .update(report.digest.as_bytes());
-    let settings = (
-        std::env::consts::ARCH,
-        ffi::describe_cpu_features(),
-        session.describe_settings(),
-    );
-    hasher.update(format!("{settings:?}").as_bytes());
-    let metadata = session.weights().read_metadata();
-    // Releases up to 0.7.0 give such a template another date, and so derive other tokens.
-    if chat_template::reads_date(&metadata.chat_template) {
-        hasher.update(chat_template::UNKNOWN_DATE.as_bytes());
-    }
+    let metadata = weights.read_metadata();
 
     let info = ModelInfo {
         has_custom_name: false,
@@ -233,18 +257,45 @@ fn load_session(
         max_fetched_bytes: select_max_fetched_bytes(read_memory_limit_bytes()),
         has_small_memory: has_small_memory(),
         state_reuse: report.state_reuse,
-        state_bytes_per_token: session.count_state_bytes_per_token(),
-        uncoded_state_bytes_per_token: session.count_cache_bytes_per_token(),
-        uncoded_state_reason: match config.state_format {
-            StateFormat::Coded => fallback_reason,
-            _ => Some("model.state_format is not set to \"coded\"".into()),
-        },
+        state_bytes_per_token: session.sequence().count_state_bytes_per_token(),
+        uncoded_state_bytes_per_token: session.sequence().count_cache_bytes_per_token(),
+        uncoded_state_reason,
         padding_bytes_per_token: 0,
-        prefill_step_tokens: session::ALIGNED_BATCH_TOKENS,
+        prefill_step_tokens: ALIGNED_BATCH_TOKENS,
         prefill_tokens_per_s: report.prefill_tokens_per_s,
         import_s_per_token: report.import_s_per_token,
     };
     Ok((info, tokenizer, session))
+}
+
+/// `rejection_reason` is that of kvmesh's backend.
+fn create_fallback_session(
+    weights: &Arc<Weights>,
+    config: &LlamaConfig,
+    context_tokens: usize,
+    rejection_reason: &str,
+) -> Result<(LlamaSession, ProbeReport), EngineError> {
+    let capacity_tokens =
+        (context_tokens.max(probe::FALLBACK_PROBE_TOKENS)).min(weights.get_position_limit());
+    let sequence = FallbackSequence::new(weights.clone(), config, capacity_tokens)?;
+    let mut session = LlamaSession::new(weights.clone(), Box::new(sequence), capacity_tokens);
+    let mut report = probe::probe_fallback_session(&mut session)?;
+    if let StateReuse::Aligned { reason, .. } | StateReuse::Unsupported { reason } =
+        &mut report.state_reuse
+    {
+        *reason = format!(
+            "{reason}. It runs on llama.cpp's backend, at about half the speed or less and without \
+             sharing between CPU types, because kvmesh's backend rejects it: {rejection_reason}"
+        );
+    }
+    let settings = (
+        std::env::consts::ARCH,
+        ffi::describe_cpu_features(),
+        config.state_format == StateFormat::Q8,
+    );
+    report.digest =
+        blake3::keyed_hash(report.digest.as_bytes(), format!("{settings:?}").as_bytes());
+    Ok((session, report))
 }
 
 fn check_range(name: &'static str, value: usize, min: usize, max: usize) -> Result<(), LoadError> {

@@ -1,10 +1,6 @@
-//! The check at load time: where can this model, on this CPU, resume with identical results?
+//! The check at load time: does this model, on this CPU, resume with identical results?
 //!
-//! The weights' types decide whether batches are fixed. The probe is only a sample, so it can
-//! restrict reuse, but never proves that the batch is irrelevant.
-//!
-//! The thread count is not varied. If it changed the results, it would change the probe's digest
-//! and thus the fingerprint.
+//! Its digest is part of the fingerprint, so a box that computes differently shares no state.
 
 use std::ops::Range;
 use std::time::Instant;
@@ -14,40 +10,19 @@ use kvmesh_core::block::{MAX_SLICE_BYTES, SLICE_TOKENS};
 use kvmesh_engine::{EngineError, StateReuse};
 use tokio_util::sync::CancellationToken;
 
-use crate::session::{ALIGNED_BATCH_TOKENS, LlamaSession, MAX_BATCH_TOKENS};
-use crate::state_layout::relocate_slice;
+use crate::sequence::ALIGNED_BATCH_TOKENS;
+use crate::session::LlamaSession;
+use crate::state_layout::{Slice, relocate_slice};
 
-const HEAD_TOKENS: usize = MAX_BATCH_TOKENS;
+/// The tokens whose prefill and import are timed.
+const HEAD_TOKENS: usize = 64;
+const TAIL_TOKENS: usize = 5;
+pub const EXACT_PROBE_TOKENS: usize = HEAD_TOKENS + TAIL_TOKENS;
 /// llama.cpp selects other attention kernels from 512 positions on. The probe gets there cheaply,
 /// by importing copies of a slice.
-const TAIL_START: usize = 576;
-const TAIL_TOKENS: usize = 16;
-pub const REQUIRED_CONTEXT_TOKENS: usize = TAIL_START + TAIL_TOKENS;
-
-/// The lengths of the `prefill` calls of one run.
-struct Schedule {
-    head: &'static [usize],
-    tail: &'static [usize],
-    /// Replaces the state by its exported copy after each call.
-    reimports_state: bool,
-}
-
-const REFERENCE: Schedule = Schedule {
-    head: &[HEAD_TOKENS],
-    tail: &[TAIL_TOKENS],
-    reimports_state: false,
-};
-/// Single tokens, as in generation, and every remainder of the kernels' tile sizes.
-const RAGGED: Schedule = Schedule {
-    head: &[1, 3, 10, 19, 31, 64],
-    tail: &[2, 13, 1],
-    reimports_state: true,
-};
-const ALIGNED: Schedule = Schedule {
-    head: &[ALIGNED_BATCH_TOKENS; HEAD_TOKENS / ALIGNED_BATCH_TOKENS],
-    tail: &[TAIL_TOKENS],
-    reimports_state: true,
-};
+const FALLBACK_TAIL_START: usize = 576;
+pub const FALLBACK_PROBE_TOKENS: usize = FALLBACK_TAIL_START + TAIL_TOKENS;
+const IMPORT_MISMATCH: &str = "imported state changes the model's results on this CPU";
 
 pub struct ProbeReport {
     pub state_reuse: StateReuse,
@@ -57,139 +32,139 @@ pub struct ProbeReport {
     pub import_s_per_token: f64,
 }
 
-/// Configures `session` for the result, and leaves it empty.
-pub fn probe_session(session: &mut LlamaSession) -> Result<ProbeReport, EngineError> {
-    let position_limit = session.weights().get_position_limit();
-    let (started_at, head_tokens) = (Instant::now(), HEAD_TOKENS.min(position_limit));
-    prefill_range(session, 0..head_tokens)?;
-    let prefill_tokens_per_s = head_tokens as f64 / started_at.elapsed().as_secs_f64();
-
-    let (state_reuse, digest) = if let Some(feature) = session.weights().find_unsplittable_feature()
-    {
-        let reason = format!("the model has {feature}, whose state cannot be split by position");
-        (StateReuse::Unsupported { reason }, hash_logits(session)?)
-    } else if !session.derive_layout() {
-        let reason = "the model's state has an unknown layout".into();
-        (StateReuse::Unsupported { reason }, hash_logits(session)?)
-    } else if position_limit <= REQUIRED_CONTEXT_TOKENS {
-        let reason = format!("the model has only {position_limit} positions, too few to check it");
-        (StateReuse::Unsupported { reason }, hash_logits(session)?)
-    } else if session.count_cache_bytes_per_token() >= MAX_SLICE_BYTES / SLICE_TOKENS {
-        let reason = format!(
-            "a token has {} bytes of state, but a block holds less than {} per token",
-            session.count_cache_bytes_per_token(),
-            MAX_SLICE_BYTES / SLICE_TOKENS
-        );
-        (StateReuse::Unsupported { reason }, hash_logits(session)?)
+/// Leaves `session` empty.
+pub fn probe_exact_session(session: &mut LlamaSession) -> Result<ProbeReport, EngineError> {
+    let mut report = prefill_head(session, HEAD_TOKENS, StateReuse::WholeSlices)?;
+    report.extend_digest(&kvmesh_backend::NUMERICS_VERSION.to_le_bytes());
+    if let Some(reason) = describe_oversized_state(session) {
+        report.state_reuse = StateReuse::Unsupported { reason };
     } else {
-        compare_schedules(session)?
-    };
-    let import_s_per_token = match state_reuse {
-        StateReuse::Unsupported { .. } => 0.0,
-        _ => measure_import(session)?,
-    };
+        let slices = session.export_slices()?;
+        prefill_range(session, HEAD_TOKENS..EXACT_PROBE_TOKENS)?;
+        let expected = hash_logits(session)?;
+        report.import_head(session, &slices)?;
+        prefill_range(session, HEAD_TOKENS..EXACT_PROBE_TOKENS - 1)?;
+        prefill_range(session, EXACT_PROBE_TOKENS - 1..EXACT_PROBE_TOKENS)?;
+        if hash_logits(session)? != expected {
+            return Err(EngineError::Internal(IMPORT_MISMATCH.into()));
+        }
+        report.extend_digest(expected.as_bytes());
+    }
     session.truncate(0)?;
+    Ok(report)
+}
+
+/// Leaves `session` empty.
+pub fn probe_fallback_session(session: &mut LlamaSession) -> Result<ProbeReport, EngineError> {
+    let position_limit = session.weights().get_position_limit();
+    let state_reuse = StateReuse::Aligned {
+        tokens: ALIGNED_BATCH_TOKENS,
+        reason: "the model's results depend on batch boundaries, so each answer is computed again \
+                 for the next turn"
+            .into(),
+    };
+    let mut report = prefill_head(session, HEAD_TOKENS.min(position_limit), state_reuse)?;
+    let reason = if let Some(feature) = session.weights().find_unsplittable_feature() {
+        Some(format!(
+            "the model has {feature}, whose state cannot be split by position"
+        ))
+    } else if session.sequence().count_cache_bytes_per_token() == 0 {
+        Some("the model's state has an unknown layout".into())
+    } else if position_limit < FALLBACK_PROBE_TOKENS {
+        Some(format!(
+            "the model has only {position_limit} positions, too few to check it"
+        ))
+    } else if let Some(reason) = describe_oversized_state(session) {
+        Some(reason)
+    } else {
+        let slices = session.export_slices()?;
+        let expected = hash_distant_tail(session)?;
+        report.import_head(session, &slices)?;
+        report.extend_digest(expected.as_bytes());
+        session.truncate(HEAD_TOKENS - ALIGNED_BATCH_TOKENS)?;
+        prefill_range(session, HEAD_TOKENS - ALIGNED_BATCH_TOKENS..HEAD_TOKENS)?;
+        (hash_distant_tail(session)? != expected).then(|| IMPORT_MISMATCH.into())
+    };
+    if let Some(reason) = reason {
+        report.state_reuse = StateReuse::Unsupported { reason };
+    }
+    session.truncate(0)?;
+    Ok(report)
+}
+
+impl ProbeReport {
+    fn extend_digest(&mut self, bytes: &[u8]) {
+        self.digest = blake3::keyed_hash(self.digest.as_bytes(), bytes);
+    }
+
+    /// Replaces the state of `session` by `slices`, and records their content and time.
+    fn import_head(
+        &mut self,
+        session: &mut LlamaSession,
+        slices: &[Slice],
+    ) -> Result<(), EngineError> {
+        (slices.iter()).for_each(|slice| self.extend_digest(&slice.bytes));
+        session.truncate(0)?;
+        let (tokens, started_at) = (create_tokens(session, 0..HEAD_TOKENS), Instant::now());
+        session.import(&tokens, slices)?;
+        self.import_s_per_token = started_at.elapsed().as_secs_f64() / HEAD_TOKENS as f64;
+        Ok(())
+    }
+}
+
+fn prefill_head(
+    session: &mut LlamaSession,
+    token_count: usize,
+    state_reuse: StateReuse,
+) -> Result<ProbeReport, EngineError> {
+    let started_at = Instant::now();
+    prefill_range(session, 0..token_count)?;
     Ok(ProbeReport {
         state_reuse,
-        digest,
-        prefill_tokens_per_s,
-        import_s_per_token,
+        prefill_tokens_per_s: token_count as f64 / started_at.elapsed().as_secs_f64(),
+        digest: hash_logits(session)?,
+        import_s_per_token: 0.0,
     })
 }
 
-/// Returns the seconds per token. `session` holds at least the head.
-fn measure_import(session: &mut LlamaSession) -> Result<f64, EngineError> {
-    session.truncate(HEAD_TOKENS)?;
-    let slices = session.export_slices()?;
-    session.truncate(0)?;
-    let started_at = Instant::now();
-    session.import(&slices)?;
-    Ok(started_at.elapsed().as_secs_f64() / HEAD_TOKENS as f64)
+fn describe_oversized_state(session: &LlamaSession) -> Option<String> {
+    let max_bytes = MAX_SLICE_BYTES / SLICE_TOKENS;
+    let token_bytes = session.sequence().count_cache_bytes_per_token();
+    (token_bytes >= max_bytes).then(|| {
+        format!(
+            "a token has {token_bytes} bytes of state, but a block holds less than {max_bytes} per token"
+        )
+    })
 }
 
-/// `session` holds the head of the reference run.
-fn compare_schedules(
-    session: &mut LlamaSession,
-) -> Result<(StateReuse, blake3::Hash), EngineError> {
-    let digest = run_tail(session, &REFERENCE)?;
-    let is_batch_invariant = session.weights().is_batch_invariant(session.pads_batches());
-    if is_batch_invariant && run_schedule(session, &RAGGED)? == digest {
-        let state_reuse = if session.pads_batches() {
-            let reason = "with this state format, the next turn of a conversation computes the last answer's tokens again";
-            StateReuse::Aligned {
-                tokens: 1,
-                reason: reason.into(),
-            }
-        } else {
-            StateReuse::AnyPosition
-        };
-        return Ok((state_reuse, digest));
-    }
-    session.use_aligned_batches();
-    let digest = run_schedule(session, &REFERENCE)?;
-    let state_reuse = if run_schedule(session, &ALIGNED)? == digest {
-        let reason = "the model's results can depend on batch boundaries on this CPU; Q8_0 weights usually avoid that";
-        StateReuse::Aligned {
-            tokens: ALIGNED_BATCH_TOKENS,
-            reason: reason.into(),
-        }
-    } else {
-        StateReuse::Unsupported {
-            reason: "imported state changes the model's results on this CPU".into(),
-        }
-    };
-    Ok((state_reuse, digest))
-}
-
-fn run_schedule(
-    session: &mut LlamaSession,
-    schedule: &Schedule,
-) -> Result<blake3::Hash, EngineError> {
-    session.truncate(0)?;
-    run_prefills(session, schedule.head, schedule.reimports_state)?;
-    run_tail(session, schedule)
-}
-
-fn run_tail(session: &mut LlamaSession, schedule: &Schedule) -> Result<blake3::Hash, EngineError> {
+/// Covers the logits of the head, which `session` holds, and the logits and state of the tail.
+fn hash_distant_tail(session: &mut LlamaSession) -> Result<blake3::Hash, EngineError> {
     let mut hasher = blake3::Hasher::new();
     hasher.update(hash_logits(session)?.as_bytes());
-    hasher.update(&session.export(0..HEAD_TOKENS)?);
-    hasher.update(&session.serialize_decoded_cache());
     let slice = session.export(HEAD_TOKENS - SLICE_TOKENS..HEAD_TOKENS)?;
-    let starts = (HEAD_TOKENS..TAIL_START).step_by(SLICE_TOKENS);
-    let copies: Vec<_> = starts
+    let gap = HEAD_TOKENS..FALLBACK_TAIL_START;
+    let copies: Vec<_> = (gap.clone().step_by(SLICE_TOKENS))
         .map(|start| relocate_slice(&slice, start..start + SLICE_TOKENS))
         .collect();
-    session.import(&copies)?;
-    run_prefills(session, schedule.tail, false)?;
+    session.import(&create_tokens(session, gap), &copies)?;
+    prefill_range(session, FALLBACK_TAIL_START..FALLBACK_PROBE_TOKENS)?;
     hasher.update(hash_logits(session)?.as_bytes());
-    hasher.update(&session.export(TAIL_START..REQUIRED_CONTEXT_TOKENS)?);
+    hasher.update(&session.export(FALLBACK_TAIL_START..FALLBACK_PROBE_TOKENS)?);
     Ok(hasher.finalize())
 }
 
-fn run_prefills(
-    session: &mut LlamaSession,
-    lengths: &[usize],
-    reimports_state: bool,
-) -> Result<(), EngineError> {
-    for length in lengths {
-        let start = session.token_count();
-        if reimports_state && start > 0 {
-            let slices = session.export_slices()?;
-            session.truncate(0)?;
-            session.import(&slices)?;
-        }
-        prefill_range(session, start..start + length)?;
-    }
-    Ok(())
+fn create_tokens(session: &LlamaSession, positions: Range<usize>) -> Vec<Token> {
+    let vocabulary_size = session.weights().vocabulary_size();
+    positions
+        .map(|position| ((position * 7919 + 300) % vocabulary_size) as Token)
+        .collect()
 }
 
 fn prefill_range(session: &mut LlamaSession, positions: Range<usize>) -> Result<(), EngineError> {
-    let vocabulary_size = session.weights().vocabulary_size();
-    let tokens: Vec<_> = positions
-        .map(|position| ((position * 7919 + 300) % vocabulary_size) as Token)
-        .collect();
-    session.prefill(&tokens, &CancellationToken::new())
+    session.prefill(
+        &create_tokens(session, positions),
+        &CancellationToken::new(),
+    )
 }
 
 pub fn hash_logits(session: &mut LlamaSession) -> Result<blake3::Hash, EngineError> {

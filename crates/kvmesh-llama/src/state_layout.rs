@@ -4,14 +4,13 @@
 //! is three little-endian `u32` (format version, start position, token count) and the tensor data.
 //! All of llama.cpp's header fields are rebuilt from the layout of this box's own state.
 
-use std::iter::repeat_n;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::ffi::SCRATCH_SEQUENCE;
 
-const SLICE_FORMAT_VERSION: u32 = 1;
+const SLICE_FORMAT_VERSION: u32 = 2;
 const SLICE_HEADER_BYTES: usize = 12;
 const SEQUENCE_MAGIC: u32 = 0xaf14_3cd8;
 const STREAM_COUNT: u32 = 1;
@@ -128,36 +127,6 @@ impl StateLayout {
             }
         }
         Ok(serialized)
-    }
-
-    /// Whether each of `layer_count` layers has `width` 16-bit keys and transposed values per token.
-    pub fn has_f16_shape(&self, layer_count: usize, width: usize) -> bool {
-        let row_counts = [1, width].map(|row_count| repeat_n((2 * width, row_count), layer_count));
-        let shapes = (self.tensors.iter()).map(|tensor| (tensor.bytes_per_token, tensor.row_count));
-        shapes.eq(row_counts.into_iter().flatten())
-    }
-
-    /// Makes `buffer` the state of `range` in llama.cpp's format, and returns each tensor's data
-    /// for the caller to overwrite. Requires 16-bit elements.
-    pub fn prepare_buffer<'a>(
-        &self,
-        range: &Range<usize>,
-        buffer: &'a mut Vec<u16>,
-    ) -> Vec<&'a mut [u16]> {
-        let header = [&encode_cell_table(range)[..], &self.shape].concat();
-        let data_length = self.count_bytes_per_token() * range.len();
-        buffer.resize(
-            (header.len() + self.tensors.len() * 12 + data_length) / 2,
-            0,
-        );
-        let mut rest: &mut [u8] = bytemuck::cast_slice_mut(buffer);
-        rest.put_slice(&header);
-        let split_tensor = |tensor: &Tensor| {
-            rest.put_slice(&tensor.header);
-            let data = rest.split_off_mut(..tensor.bytes_per_token * range.len());
-            bytemuck::cast_slice_mut(data.expect("buffer has the length of all tensors"))
-        };
-        self.tensors.iter().map(split_tensor).collect()
     }
 
     fn strip_slice_header<'a>(

@@ -101,7 +101,7 @@ impl Engine for LlamaEngine {
 
     async fn import(
         &mut self,
-        _tokens: &[Token],
+        tokens: &[Token],
         slices: &[VerifiedSlice],
     ) -> Result<(), EngineError> {
         let slices: Vec<_> = slices
@@ -111,7 +111,9 @@ impl Engine for LlamaEngine {
                 bytes: slice.bytes().clone(),
             })
             .collect();
-        self.run_job(move |session| session.import(&slices)).await
+        let tokens = tokens.to_vec();
+        self.run_job(move |session| session.import(&tokens, &slices))
+            .await
     }
 
     async fn export(&mut self, token_ranges: Vec<Range<usize>>) -> Result<Vec<Bytes>, EngineError> {

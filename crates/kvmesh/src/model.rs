@@ -24,6 +24,7 @@ pub fn load_model(config: &Config) -> anyhow::Result<Model> {
                 .model
                 .thread_count
                 .unwrap_or(LlamaConfig::default().thread_count),
+            ..LlamaConfig::default()
         })?,
         (None, None) => bail!(
             "no model is configured; pass --model FILE.gguf, or set model.path in the configuration file"

@@ -1,7 +1,7 @@
 //! The state format of a box whose configuration names none.
 //!
 //! A new box codes its state. One that release 0.4.0 or earlier has served keeps `f16`, because
-//! another format would discard its cache, and end its sharing with boxes that are not upgraded.
+//! its operator may have set that format on newer boxes, so that they share with it.
 
 use std::path::Path;
 

@@ -1,4 +1,7 @@
 //! `calibrate`: measures a real model with a 512 MB box's default settings, and writes its profile.
+//!
+//! The reference box is the CPU on which llama.cpp prefills the default model's f16 state at 43
+//! tokens/s. Both engines use AVX2 or NEON here, because such a box has no wider instructions.
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -7,13 +10,16 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use kvmesh::config::{Config, MIN_DEFAULT_CONTEXT_TOKENS, StateFormat};
 use kvmesh_core::Token;
 use kvmesh_core::block::{VerifiedBlock, count_slices, get_slice_range};
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, BlockKey, Scope};
 use kvmesh_engine::stand_in::CALIBRATED_PREFILL_TOKENS_PER_S;
 use kvmesh_engine::{EngineProfile, Model, StateReuse};
+use kvmesh_llama::{
+    Kernels, LlamaConfig, MIN_DEFAULT_CONTEXT_TOKENS, SMALL_MEMORY_SNAPSHOT_BYTES, StateFormat,
+    load_model,
+};
 use tokio_util::sync::CancellationToken;
 
 use crate::files::{read_text_file, write_file};
@@ -22,12 +28,16 @@ use crate::real_model::CALIBRATION_TEXT;
 
 /// The sequential read rate of an SD card.
 const FLASH_READ_BYTES_PER_S: f64 = 20e6;
+const REFERENCE_FILE_NAME: &str = "SmolLM2-135M-Instruct-Q8_0.gguf";
 
 #[derive(Args)]
 pub struct CalibrateOptions {
     /// A GGUF model
     #[arg(long, value_name = "FILE")]
     model: PathBuf,
+    /// The file of scripts/get-model.sh, which defines a box's speed [default: beside the model]
+    #[arg(long, value_name = "FILE")]
+    reference_model: Option<PathBuf>,
     /// Receives the profile as JSON
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
@@ -57,33 +67,44 @@ pub fn load_profile(path: &Path) -> Result<EngineProfile> {
 }
 
 pub async fn calibrate_engine(options: CalibrateOptions) -> Result<ExitCode> {
-    let mut config = Config::default();
-    config.model.path = Some(options.model);
-    config.model.context_tokens = Some(MIN_DEFAULT_CONTEXT_TOKENS);
-    config.model.thread_count = options.thread_count;
-    let state_format = options.state_format.unwrap_or_default();
-    config.model.state_format = Some(state_format);
-    let mut subject = load_reusable_model(&config)?;
-    config.model.state_format = Some(StateFormat::F16);
-    let mut reference = load_reusable_model(&config)?;
+    let reference_path = (options.reference_model)
+        .unwrap_or_else(|| options.model.with_file_name(REFERENCE_FILE_NAME));
+    let config = LlamaConfig {
+        model_path: options.model,
+        context_tokens: Some(MIN_DEFAULT_CONTEXT_TOKENS),
+        thread_count: (options.thread_count).unwrap_or(LlamaConfig::default().thread_count),
+        state_format: options.state_format.unwrap_or_default(),
+        kernels: Kernels::Baseline,
+    };
+    let mut subject = load_model(&config)?;
+    if let StateReuse::Unsupported { reason } = &subject.info.state_reuse {
+        bail!("the model's state cannot be reused: {reason}");
+    }
+    let mut reference = load_model(&LlamaConfig {
+        model_path: reference_path,
+        state_format: StateFormat::F16,
+        kernels: Kernels::Llama,
+        ..config
+    })
+    .context("cannot load --reference-model; scripts/get-model.sh creates it")?;
 
-    let mut tokens = subject.tokenizer.encode_template(CALIBRATION_TEXT)?;
-    tokens.truncate(subject.info.context_tokens);
-    let block_count = tokens.len() / BLOCK_TOKENS;
+    let tokens = subject.tokenizer.encode_template(CALIBRATION_TEXT)?;
+    let reference_tokens = reference.tokenizer.encode_template(CALIBRATION_TEXT)?;
+    let token_count = (tokens.len().min(reference_tokens.len())).min(subject.info.context_tokens);
+    let block_count = token_count / BLOCK_TOKENS;
     ensure!(block_count > 0, "the model's context holds no whole block");
     let mut rounds = Vec::new();
     for _ in 0..options.round_count {
-        let (mut cost, mut reference_cost) = <(Cost, Cost)>::default();
+        let (mut cost, mut reference_s) = (Cost::default(), 0.0);
+        reference.engine.truncate(0).await?;
         // Alternating after each block exposes both engines to the same load.
-        for index in 0..block_count {
+        for (index, block) in (0..block_count).zip(reference_tokens.chunks(BLOCK_TOKENS)) {
             measure_block(&mut subject, &tokens, index, &mut cost).await?;
-            measure_block(&mut reference, &tokens, index, &mut reference_cost).await?;
+            let interrupt = CancellationToken::new();
+            reference_s += time_call(reference.engine.prefill(block, &interrupt))
+                .await?
+                .1;
         }
-        let reference_s = match state_format {
-            // The ratio of two measurements of one engine would be noise.
-            StateFormat::F16 => cost.prefill_s,
-            _ => reference_cost.prefill_s,
-        };
         rounds.push((cost, reference_s));
     }
 
@@ -108,7 +129,7 @@ pub async fn calibrate_engine(options: CalibrateOptions) -> Result<ExitCode> {
         import_s_per_token: scale_share(import_share),
         export_s_per_token: scale_share(export_share),
         snapshot_s_per_token: Some(scale_share(snapshot_share)),
-        max_snapshot_tokens: info.max_snapshot_tokens,
+        max_snapshot_tokens: SMALL_MEMORY_SNAPSHOT_BYTES / info.uncoded_state_bytes_per_token,
         flash_read_bytes_per_s: Some(FLASH_READ_BYTES_PER_S),
         reuses_generated_state: info.state_reuse.includes_answers(),
         reuses_whole_slices: info.state_reuse == StateReuse::WholeSlices,
@@ -119,7 +140,7 @@ pub async fn calibrate_engine(options: CalibrateOptions) -> Result<ExitCode> {
         serde_json::to_string_pretty(&profile)? + "\n",
     )?;
     println!(
-        "{}: {} bytes per token. Relative to an f16 prefill ({:.0} tokens/s here), prefill takes \
+        "{}: {} bytes per token. Relative to the reference's prefill ({:.0} tokens/s here), prefill takes \
          {:.1} %, import {:.2} % and export {:.2} %.",
         info.name,
         profile.state_bytes_per_token,
@@ -151,14 +172,6 @@ struct Cost {
     import_s: f64,
     /// The longer of copying out and appending.
     snapshot_s: f64,
-}
-
-fn load_reusable_model(config: &Config) -> Result<Model> {
-    let model = kvmesh::load_model(config)?;
-    if let StateReuse::Unsupported { reason } = &model.info.state_reuse {
-        bail!("the model's state cannot be reused: {reason}");
-    }
-    Ok(model)
 }
 
 /// Prefills, exports, imports and copies block `index`, and adds that to `cost`. The engine holds

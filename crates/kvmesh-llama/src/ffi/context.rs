@@ -3,17 +3,13 @@
 use std::ffi::c_void;
 use std::ops::Range;
 use std::ptr::{NonNull, null_mut};
-use std::rc::Rc;
 use std::sync::Arc;
 
 use kvmesh_core::Token;
 use llama_cpp_sys_2 as sys;
 use tokio_util::sync::CancellationToken;
 
-use super::layer_hook::LayerHook;
-use super::{Rope, ThreadPool, Weights, take_logged_error};
-use crate::StateFormat;
-use crate::coded_state::BatchEncoder;
+use super::{Weights, take_logged_error};
 
 const MAIN_SEQUENCE: i32 = 0;
 /// llama.cpp serializes whole sequences only, so a range is exported and imported through this one.
@@ -31,18 +27,17 @@ pub struct Context {
     weights: Arc<Weights>,
     max_batch_tokens: usize,
     has_logits: bool,
-    pool: ThreadPool,
-    /// llama.cpp holds a pointer to it, which moving a `Box` would invalidate. Never cloned.
-    hook: Rc<LayerHook>,
+    pool: *mut sys::ggml_threadpool,
 }
 
 // SAFETY: a context has no thread affinity, and every call needs `&mut self` or only reads.
 unsafe impl Send for Context {}
 
 impl Context {
+    /// The cache has the type Q8_0 with `uses_flash_attention`, and otherwise F16.
     pub fn new(
         weights: Arc<Weights>,
-        state_format: StateFormat,
+        uses_flash_attention: bool,
         capacity_tokens: usize,
         max_batch_tokens: usize,
         thread_count: usize,
@@ -57,54 +52,39 @@ impl Context {
         parameters.n_threads = thread_count as i32;
         parameters.n_threads_batch = thread_count as i32;
         parameters.no_perf = true;
-        (parameters.flash_attn_type, parameters.type_k) = match state_format {
-            StateFormat::Q8 => (sys::LLAMA_FLASH_ATTN_TYPE_ENABLED, sys::GGML_TYPE_Q8_0),
-            StateFormat::Coded | StateFormat::F16 => {
-                (sys::LLAMA_FLASH_ATTN_TYPE_DISABLED, sys::GGML_TYPE_F16)
-            }
+        (parameters.flash_attn_type, parameters.type_k) = match uses_flash_attention {
+            true => (sys::LLAMA_FLASH_ATTN_TYPE_ENABLED, sys::GGML_TYPE_Q8_0),
+            false => (sys::LLAMA_FLASH_ATTN_TYPE_DISABLED, sys::GGML_TYPE_F16),
         };
         parameters.type_v = parameters.type_k;
-        let hook = Rc::<LayerHook>::default();
-        if state_format == StateFormat::Coded {
-            hook.install(&mut parameters);
-        }
         take_logged_error();
         // SAFETY: the model is valid, and `self.weights` keeps it so.
         let context = unsafe { sys::llama_init_from_model(weights.model.as_ptr(), parameters) };
         let context = NonNull::new(context).ok_or_else(take_logged_error)?;
-        let pool = ThreadPool::new(thread_count);
-        // SAFETY: both are valid, and `drop` frees the context before the pool.
-        unsafe { sys::llama_attach_threadpool(context.as_ptr(), pool.as_ptr(), pool.as_ptr()) };
+        // SAFETY: the parameters outlive the call, and `drop` frees the context before the pool.
+        let pool = unsafe {
+            let mut parameters = sys::ggml_threadpool_params_default(thread_count as i32);
+            // Spinning only has to bridge the gap between two graphs. The default is 50 times longer.
+            parameters.poll = 1;
+            let pool = sys::ggml_threadpool_new(&mut parameters);
+            sys::llama_attach_threadpool(context.as_ptr(), pool, pool);
+            pool
+        };
         Ok(Self {
             context,
             weights,
             max_batch_tokens,
             has_logits: false,
             pool,
-            hook,
         })
     }
 
-    pub fn pool(&self) -> &ThreadPool {
-        &self.pool
-    }
-
-    /// Known after a `decode` with an encoder, if the codec supports the model's variant.
-    pub fn get_rope(&self) -> Option<Rope> {
-        self.hook.get_rope()
-    }
-
     /// Appends `tokens` as one batch. `needs_logits` requests the logits of the last one.
-    ///
-    /// A batch shorter than `min_batch_tokens` is padded with tokens that are removed afterwards.
-    /// Attention is causal, so they only affect which kernels run.
     pub fn decode(
         &mut self,
         tokens: &[Token],
         start_position: usize,
-        min_batch_tokens: usize,
         needs_logits: bool,
-        encoder: Option<&mut BatchEncoder>,
         interrupt: &CancellationToken,
     ) -> Result<DecodeOutcome, String> {
         assert!(
@@ -113,16 +93,7 @@ impl Context {
             tokens.len()
         );
         let mut token_ids: Vec<i32> = tokens.iter().map(|&token| token as i32).collect();
-        token_ids.resize(tokens.len().max(min_batch_tokens), token_ids[0]);
-        let last_position = self.weights.get_position_limit() - 1;
-        let mut positions: Vec<_> = (start_position..start_position + token_ids.len())
-            .map(|position| position.min(last_position) as i32)
-            .collect();
-        if token_ids.len() > tokens.len() && start_position + tokens.len() > last_position {
-            return Err(format!(
-                "no position after {last_position} is left for padding"
-            ));
-        }
+        let mut positions: Vec<_> = (start_position as i32..).take(tokens.len()).collect();
         let mut output_flags = vec![0; token_ids.len()];
         output_flags[tokens.len() - 1] = needs_logits.into();
         let batch = sys::llama_batch {
@@ -139,23 +110,13 @@ impl Context {
         take_logged_error();
         // SAFETY: the batch's arrays outlive the call, which validates the tokens. The callback is
         // removed before the borrow of `interrupt` ends.
-        let run_graph = || unsafe {
+        let status = unsafe {
             let callback_data = std::ptr::from_ref(interrupt).cast_mut().cast();
             sys::llama_set_abort_callback(context, Some(is_interrupted), callback_data);
             let status = sys::llama_decode(context, batch);
             sys::llama_set_abort_callback(context, None, null_mut());
             status
         };
-        let status = match encoder {
-            Some(encoder) => self.hook.run_with_function(
-                &mut |keys, values| encoder.round_layer(keys, values, &self.pool),
-                run_graph,
-            ),
-            None => run_graph(),
-        };
-        if token_ids.len() > tokens.len() && !self.remove_from(start_position + tokens.len()) {
-            return Err("cannot remove the padding of a batch".into());
-        }
         self.has_logits = needs_logits && status == 0;
         match status {
             0 => Ok(DecodeOutcome::Completed),
@@ -251,8 +212,11 @@ impl Context {
 
 impl Drop for Context {
     fn drop(&mut self) {
-        // SAFETY: the context is valid and is not used again.
-        unsafe { sys::llama_free(self.context.as_ptr()) }
+        // SAFETY: both are valid and are not used again.
+        unsafe {
+            sys::llama_free(self.context.as_ptr());
+            sys::ggml_threadpool_free(self.pool);
+        }
     }
 }
 

@@ -1,14 +1,8 @@
 //! Safe wrappers of the llama.cpp C API. The `llama-cpp-2` crate lacks the abort callback.
 
 mod allocator;
-mod cache_kernels;
 mod context;
-#[cfg(all(target_arch = "aarch64", target_os = "linux"))]
-mod dot_product;
-mod graph;
-mod layer_hook;
 mod tensors;
-mod thread_pool;
 mod weights;
 
 use std::cell::RefCell;
@@ -18,10 +12,8 @@ use std::sync::OnceLock;
 use llama_cpp_sys_2 as sys;
 
 pub use allocator::limit_retained_memory;
-pub use cache_kernels::{Rope, convert_to_f16};
 pub use context::{Context, DecodeOutcome, SCRATCH_SEQUENCE};
 pub use tensors::read_split_count;
-pub use thread_pool::ThreadPool;
 pub use weights::{SpecialToken, Weights};
 
 thread_local! {

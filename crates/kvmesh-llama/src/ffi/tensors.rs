@@ -1,5 +1,4 @@
-//! The tensors of a GGUF file, and which of their kernels depend on the batch. The rules come from
-//! the source of the pinned llama.cpp revision: see `journal/bugs/W1-load-check.md`.
+//! The header of a GGUF file.
 
 use std::ffi::CString;
 use std::os::unix::ffi::OsStrExt;
@@ -8,53 +7,7 @@ use std::ptr::{NonNull, null_mut};
 
 use llama_cpp_sys_2 as sys;
 
-use super::{copy_string, describe_cpu_features, take_logged_error};
-
-const POSITION_TABLE_NAME: &str = "position_embd.weight";
-/// Their rows are only looked up, or multiplied with a batch's last token alone.
-const UNBATCHED_TENSOR_NAMES: [&str; 3] =
-    ["token_embd.weight", "output.weight", POSITION_TABLE_NAME];
-
-pub struct Tensor {
-    name: String,
-    data_type: sys::ggml_type,
-    shape: [i64; 4],
-}
-
-impl Tensor {
-    /// Returns `None` unless this is a table of learned position embeddings.
-    pub fn count_positions(&self) -> Option<usize> {
-        (self.name == POSITION_TABLE_NAME).then_some(self.shape[1] as usize)
-    }
-
-    /// Whether a token's product has the same bits in every batch. `is_padded` excludes the batches
-    /// that are too short for llama.cpp's matrix kernels.
-    pub fn is_batch_invariant(&self, is_padded: bool) -> bool {
-        match (self.shape, self.data_type) {
-            ([_, 1, 1, 1], _) => true,
-            _ if UNBATCHED_TENSOR_NAMES.contains(&self.name.as_str()) => true,
-            ([_, _, 1, 1], sys::GGML_TYPE_Q8_0) => has_analyzed_kernels(),
-            ([_, _, 1, 1], sys::GGML_TYPE_F32 | sys::GGML_TYPE_F16 | sys::GGML_TYPE_BF16) => {
-                is_padded && has_analyzed_kernels()
-            }
-            _ => false,
-        }
-    }
-}
-
-/// True for every package. Other instruction sets repack the weights, or add blocks in pairs.
-fn has_analyzed_kernels() -> bool {
-    // SAFETY: these functions only return compile-time constants.
-    unsafe {
-        if cfg!(target_arch = "x86_64") {
-            sys::ggml_cpu_has_avx() == sys::ggml_cpu_has_avx2() && sys::ggml_cpu_has_amx_int8() == 0
-        } else {
-            cfg!(target_arch = "aarch64")
-                && sys::ggml_cpu_has_dotprod() == 0
-                && sys::ggml_cpu_has_matmul_int8() == 0
-        }
-    }
-}
+use super::{describe_cpu_features, take_logged_error};
 
 /// The metadata and the tensor descriptions of a GGUF file.
 struct Header(NonNull<sys::gguf_context>);
@@ -81,20 +34,14 @@ impl Drop for Header {
     }
 }
 
-pub fn read_tensors(path: &Path) -> Result<Vec<Tensor>, String> {
+/// The number of rows in the file's table of learned position embeddings, if it has one.
+pub fn read_position_count(path: &Path) -> Result<Option<usize>, String> {
     let header = Header::read(path)?;
     let pointer = header.0.as_ptr();
-    // SAFETY: each index is below the tensor count, a shape has `GGML_MAX_DIMS` (4) elements, and
-    // everything is copied before `header` is dropped.
+    // SAFETY: the index is that of a tensor, whose shape has `GGML_MAX_DIMS` (4) elements.
     unsafe {
-        let read_tensor = |index| Tensor {
-            name: copy_string(sys::gguf_get_tensor_name(pointer, index)).unwrap_or_default(),
-            data_type: sys::gguf_get_tensor_type(pointer, index),
-            shape: *sys::gguf_get_tensor_ne(pointer, index).cast(),
-        };
-        Ok(Vec::from_iter(
-            (0..sys::gguf_get_n_tensors(pointer)).map(read_tensor),
-        ))
+        let index = sys::gguf_find_tensor(pointer, c"position_embd.weight".as_ptr());
+        Ok((index >= 0).then(|| *sys::gguf_get_tensor_ne(pointer, index).add(1) as usize))
     }
 }
 

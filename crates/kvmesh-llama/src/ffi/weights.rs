@@ -4,12 +4,13 @@ use std::ffi::{CString, c_char, c_void};
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::ptr::NonNull;
+use std::sync::Arc;
 
 use kvmesh_core::Token;
-use kvmesh_engine::ModelMetadata;
+use kvmesh_engine::{ModelMetadata, ToolCall};
 use llama_cpp_sys_2 as sys;
 
-use super::tensors::{Tensor, read_tensors};
+use super::tensors::read_position_count;
 use super::{copy_string, take_logged_error};
 use crate::model_files::list_model_files;
 
@@ -29,7 +30,10 @@ pub struct Weights {
     pub(super) model: NonNull<sys::llama_model>,
     vocabulary: *const sys::llama_vocab,
     vocabulary_size: usize,
-    tensors: Vec<Tensor>,
+    position_limit: usize,
+    closing_tag_token: Option<Token>,
+    /// It has the tensors' data in place of llama.cpp. The error is why it rejected the model.
+    backend_model: Result<Arc<kvmesh_backend::Model>, String>,
 }
 
 // SAFETY: a model is immutable once loaded, and llama.cpp documents tokenization as thread-safe.
@@ -48,15 +52,31 @@ pub struct SpecialToken {
 
 impl Weights {
     pub fn load(path: &Path) -> Result<Self, String> {
-        let mut tensors = Vec::new();
+        let mut weights = Self::load_with_llama(path, None)?;
+        // SAFETY: the model is valid, and was loaded with `no_alloc`.
+        match unsafe { kvmesh_backend::Model::load(weights.model, &list_model_files(path)) } {
+            Ok(model) => weights.backend_model = Ok(Arc::new(model)),
+            Err(kvmesh_backend::LoadError::Unsupported(reason)) => {
+                drop(weights);
+                weights = Self::load_with_llama(path, Some(reason))?;
+            }
+            Err(error) => return Err(error.to_string()),
+        }
+        Ok(weights)
+    }
+
+    /// Reads the tensors' data only with the `rejection_reason` of kvmesh's backend.
+    pub fn load_with_llama(path: &Path, rejection_reason: Option<String>) -> Result<Self, String> {
+        let mut position_count = None;
         for file_path in list_model_files(path) {
-            tensors.extend(read_tensors(&file_path)?);
+            position_count = position_count.or(read_position_count(&file_path)?);
         }
         let path = CString::new(path.as_os_str().as_bytes()).map_err(|error| error.to_string())?;
         // SAFETY: `path` outlives the call, and the model is checked for null before use.
         unsafe {
             let mut parameters = sys::llama_model_default_params();
             parameters.n_gpu_layers = 0;
+            parameters.no_alloc = rejection_reason.is_none();
             // With mmap, overwriting the file would change the weights under an old fingerprint.
             parameters.load_mode = sys::LLAMA_LOAD_MODE_NONE;
             parameters.lazy_mode = sys::LLAMA_LAZY_MODE_OFF;
@@ -64,11 +84,13 @@ impl Weights {
             let model = NonNull::new(model).ok_or_else(take_logged_error)?;
             let vocabulary = sys::llama_model_get_vocab(model.as_ptr());
             let vocabulary_size = sys::llama_vocab_n_tokens(vocabulary) as usize;
-            let weights = Self {
+            let mut weights = Self {
                 model,
                 vocabulary,
                 vocabulary_size,
-                tensors,
+                closing_tag_token: None,
+                position_limit: position_count.unwrap_or(usize::MAX),
+                backend_model: Err(rejection_reason.unwrap_or_default()),
             };
             if sys::llama_model_has_encoder(model.as_ptr())
                 || sys::llama_model_is_diffusion(model.as_ptr())
@@ -76,12 +98,20 @@ impl Weights {
             {
                 return Err("it is not a decoder-only language model with a tokenizer".into());
             }
+            let mut special_tokens = weights.list_special_tokens().into_iter();
+            let closing_tag = special_tokens.find(|token| token.text == ToolCall::CLOSING_TAG);
+            weights.closing_tag_token = closing_tag.map(|tag| tag.token);
             Ok(weights)
         }
     }
 
     pub fn vocabulary_size(&self) -> usize {
         self.vocabulary_size
+    }
+
+    /// The special token that ends a tool call, if the vocabulary has one.
+    pub fn closing_tag_token(&self) -> Option<Token> {
+        self.closing_tag_token
     }
 
     pub fn get_trained_context_tokens(&self) -> usize {
@@ -91,14 +121,12 @@ impl Weights {
 
     /// llama.cpp aborts at a position from this one on. Only learned positions have a limit.
     pub fn get_position_limit(&self) -> usize {
-        (self.tensors.iter().find_map(Tensor::count_positions)).unwrap_or(usize::MAX)
+        self.position_limit
     }
 
-    /// See [`Tensor::is_batch_invariant`].
-    pub fn is_batch_invariant(&self, is_padded: bool) -> bool {
-        self.tensors
-            .iter()
-            .all(|tensor| tensor.is_batch_invariant(is_padded))
+    /// Returns the model of kvmesh's backend, or why that rejected it.
+    pub fn backend_model(&self) -> Result<&Arc<kvmesh_backend::Model>, &str> {
+        self.backend_model.as_ref().map_err(String::as_str)
     }
 
     pub fn count_bytes(&self) -> u64 {
@@ -106,8 +134,12 @@ impl Weights {
         unsafe { sys::llama_model_size(self.model.as_ptr()) }
     }
 
-    /// Assumes that all layers have the keys of the first one, and values of the same size.
-    pub fn estimate_f16_bytes_per_token(&self) -> u64 {
+    /// Of state in memory. For llama.cpp's backend, this assumes f16, and that all keys and values
+    /// have the size of the first layer's keys.
+    pub fn estimate_cache_bytes_per_token(&self) -> u64 {
+        if let Ok(model) = &self.backend_model {
+            return (model.count_slice_bytes() / kvmesh_backend::SLICE_TOKENS) as u64;
+        }
         let model = self.model.as_ptr();
         // SAFETY: the model is valid.
         let [layer_count, width, head_count, key_head_count] = unsafe {

@@ -1,9 +1,7 @@
-//! Copies of llama.cpp's own cells. They need no decoding, and can hold the state of generated
-//! tokens, which a prefill would not reproduce.
+//! Copies of the sequence's own cells, which need no decoding.
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use kvmesh_core::Token;
 use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_engine::EngineError::{self, Internal};
@@ -12,27 +10,26 @@ use kvmesh_engine::{Snapshot, StateCopy};
 use super::LlamaSession;
 use crate::MIN_DEFAULT_CONTEXT_TOKENS;
 use crate::context_length::MAX_SMALL_MEMORY_BYTES;
+use crate::draft::Drafter;
 use crate::sampler::Sampler;
+use crate::sequence::Cells;
 
 /// What a box with 512 MB can spare beside the system and its other buffers. See `journal/memory.md`.
-const SMALL_MEMORY_SNAPSHOT_BYTES: usize = 12 << 20;
+pub const SMALL_MEMORY_SNAPSHOT_BYTES: usize = 12 << 20;
 const SHORT_CONTEXT_SNAPSHOT_BYTES: usize = 60 << 20;
 /// A box with a longer context has more memory.
 const LONG_CONTEXT_SNAPSHOT_BYTES: usize = 90 << 20;
 
-struct Cells {
-    token_count: usize,
-    /// In llama.cpp's format.
-    serialized: Vec<u8>,
-    /// Empty unless the state is coded. Generated tokens have none.
-    records: Vec<Bytes>,
+struct Chunk {
+    tokens: Vec<Token>,
+    cells: Cells,
 }
 
 struct SessionSnapshot {
     /// One block each, so that a resume frees them as it proceeds.
-    chunks: Vec<Cells>,
-    inexact_start: Option<usize>,
+    chunks: Vec<Chunk>,
     sampler: Option<Sampler>,
+    drafter: Option<Drafter>,
     pending_token: Option<Token>,
 }
 
@@ -43,71 +40,60 @@ impl LlamaSession {
             ..=MIN_DEFAULT_CONTEXT_TOKENS => SHORT_CONTEXT_SNAPSHOT_BYTES,
             _ => LONG_CONTEXT_SNAPSHOT_BYTES,
         };
-        (self.layout.as_ref()).map_or(0, |layout| max_bytes / layout.count_bytes_per_token())
+        (max_bytes.checked_div(self.sequence.count_cache_bytes_per_token())).unwrap_or(0)
     }
 
     pub fn copy_state(&mut self, range: Range<usize>) -> Result<StateCopy, EngineError> {
-        if range.end > self.token_count || range.is_empty() {
-            return Err(Internal(format!(
-                "cannot copy tokens {range:?} of {} tokens",
-                self.token_count
-            )));
-        }
-        self.check_exact(range.end)?;
-        Ok(StateCopy::new(range.clone(), self.copy_cells(range)?))
+        self.check_reusable_range(&range)?;
+        Ok(StateCopy::new(range.clone(), self.copy_chunk(range)?))
     }
 
     pub fn append_copy(&mut self, copy: &StateCopy) -> Result<(), EngineError> {
-        self.check_exact(self.token_count)?;
-        self.append_cells(copy.get_content(self.token_count)?)
+        self.prepare_append(copy.token_range().len())?;
+        self.append_chunk(copy.get_content(self.tokens.len())?)
     }
 
     pub fn suspend(&mut self, start: usize) -> Result<Snapshot, EngineError> {
-        let end = self.token_count;
+        let end = self.tokens.len();
         if start > end {
             return Err(Internal(format!(
                 "cannot suspend {end} tokens from position {start}"
             )));
         }
-        self.check_exact(start)?;
+        self.sequence.check_reusable(start)?;
         let content = SessionSnapshot {
             chunks: ((start..end).step_by(BLOCK_TOKENS))
-                .map(|first| self.copy_cells(first..end.min(first + BLOCK_TOKENS)))
+                .map(|first| self.copy_chunk(first..end.min(first + BLOCK_TOKENS)))
                 .collect::<Result<_, _>>()?,
-            inexact_start: self.inexact_start,
             sampler: self.sampler.take(),
+            drafter: self.drafter.take(),
             pending_token: self.pending_token.take(),
         };
         Ok(Snapshot::new(start..end, content))
     }
 
     pub fn resume(&mut self, snapshot: Snapshot) -> Result<(), EngineError> {
-        let content: SessionSnapshot = snapshot.into_content(self.token_count)?;
-        self.check_exact(self.token_count)?;
+        self.prepare_append(snapshot.token_range().len())?;
+        let content: SessionSnapshot = snapshot.into_content(self.tokens.len())?;
         for chunk in content.chunks {
-            self.append_cells(&chunk)?;
+            self.append_chunk(&chunk)?;
         }
-        self.inexact_start = content.inexact_start;
         self.sampler = content.sampler;
+        self.drafter = content.drafter;
         self.pending_token = content.pending_token;
         Ok(())
     }
 
-    fn copy_cells(&mut self, range: Range<usize>) -> Result<Cells, EngineError> {
-        self.get_layout()?;
-        let records = self.coded_state.iter().flat_map(|state| &state.records);
-        Ok(Cells {
-            token_count: range.len(),
-            records: (records.take(range.end).skip(range.start).cloned()).collect(),
-            serialized: self.context.serialize_range(range),
+    fn copy_chunk(&mut self, range: Range<usize>) -> Result<Chunk, EngineError> {
+        Ok(Chunk {
+            tokens: self.tokens[range.clone()].into(),
+            cells: self.sequence.copy_cells(range)?,
         })
     }
 
-    fn append_cells(&mut self, cells: &Cells) -> Result<(), EngineError> {
-        self.pending_token = None;
-        (self.context.append_serialized(&cells.serialized)).map_err(Internal)?;
-        self.append_records(cells.records.clone());
-        self.token_count += cells.token_count;
+    fn append_chunk(&mut self, chunk: &Chunk) -> Result<(), EngineError> {
+        self.sequence.append_cells(&chunk.cells)?;
+        self.tokens.extend(&chunk.tokens);
         Ok(())
     }
 }

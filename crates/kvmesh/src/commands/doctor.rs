@@ -139,8 +139,8 @@ fn describe_state_size(status: &LocalStatus) -> String {
     match &status.uncoded_state_reason {
         None => format!("about {size_bytes} bytes per token"),
         Some(reason) => format!(
-            "{size_bytes} bytes per token, because {reason}. Coded state needs about an eighth of \
-             f16's flash and fetch time; see real-model.md"
+            "{size_bytes} bytes per token, because {reason}. Coded state needs about a quarter of \
+             the flash and fetch time; see real-model.md"
         ),
     }
 }

@@ -1,0 +1,199 @@
+//! A sequence on kvmesh's own backend. Its state depends only on the tokens, and is exchanged in
+//! whole slices.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kvmesh_backend::{EvaluateError, Evaluator, InstructionSet, LayerHook, Model, State};
+use kvmesh_codec::Codec;
+use kvmesh_core::Token;
+use kvmesh_core::block::SLICE_TOKENS;
+use kvmesh_engine::EngineError::{self, Internal};
+use tokio_util::sync::CancellationToken;
+
+use super::{Cells, MAX_BATCH_TOKENS, Sequence};
+use crate::coded_state::CodedState;
+use crate::state_layout::{Slice, check_slice_header, create_slice};
+
+const _: () = assert!(SLICE_TOKENS == kvmesh_backend::SLICE_TOKENS);
+
+pub struct ExactSequence {
+    model: Arc<Model>,
+    instruction_set: InstructionSet,
+    evaluator: Evaluator,
+    state: State,
+    coded_state: Option<CodedState>,
+    /// One row for each of the state's last tokens.
+    logits: Vec<f32>,
+}
+
+impl ExactSequence {
+    pub fn new(
+        model: Arc<Model>,
+        codec: Option<Codec>,
+        instruction_set: InstructionSet,
+        thread_count: usize,
+    ) -> Result<Self, String> {
+        let create_coded_state = |codec| CodedState::new(codec, &model);
+        Ok(Self {
+            coded_state: codec.map(create_coded_state).transpose()?,
+            evaluator: Evaluator::new(model.clone(), instruction_set, thread_count),
+            state: State::new(&model),
+            model,
+            instruction_set,
+            logits: Vec::new(),
+        })
+    }
+
+    /// Computes the logits of the last `output_count` tokens, which all are beyond the state.
+    fn extend_state(
+        &mut self,
+        tokens: &[Token],
+        output_count: usize,
+        interrupt: &CancellationToken,
+    ) -> Result<(), EngineError> {
+        while self.state.len() < tokens.len() && !interrupt.is_cancelled() {
+            self.logits.clear();
+            let start = self.state.len();
+            // An interrupted prefill ends at a slice boundary.
+            let (end, output_count) = match start - start % SLICE_TOKENS + MAX_BATCH_TOKENS {
+                end if end <= tokens.len() - output_count => (end, 0),
+                _ => (tokens.len(), output_count),
+            };
+            let mut rounder = self.coded_state.as_ref().map(CodedState::start_batch);
+            match self.evaluator.evaluate(
+                &mut self.state,
+                &tokens[start..end],
+                output_count,
+                rounder.as_mut().map(|hook| hook as &mut dyn LayerHook),
+                &|| interrupt.is_cancelled(),
+            ) {
+                Ok(logits) => self.logits.extend_from_slice(logits),
+                Err(EvaluateError::Interrupted) => break,
+                Err(error) => return Err(Internal(format!("tokens {start}..{end}: {error}"))),
+            }
+            let records = rounder.map(|rounder| rounder.encode_records(self.evaluator.pool()));
+            self.append_records(records.unwrap_or_default());
+        }
+        Ok(())
+    }
+
+    fn append_records(&mut self, records: Vec<Bytes>) {
+        if let Some(coded_state) = &mut self.coded_state {
+            coded_state.records.extend(records);
+        }
+    }
+
+    fn import_uncoded(&mut self, slices: &[impl AsRef<[u8]>]) -> Result<(), String> {
+        (slices.iter().map(AsRef::as_ref))
+            .try_for_each(|slice| self.state.import_slice(slice))
+            .map_err(|error| error.to_string())
+    }
+}
+
+impl Sequence for ExactSequence {
+    fn token_count(&self) -> usize {
+        self.state.len()
+    }
+
+    fn prefill(
+        &mut self,
+        tokens: &[Token],
+        interrupt: &CancellationToken,
+    ) -> Result<(), EngineError> {
+        self.extend_state(tokens, 1, interrupt)
+    }
+
+    fn append_generated(&mut self, tokens: &[Token], count: usize) -> Result<(), EngineError> {
+        self.extend_state(tokens, count, &CancellationToken::new())
+    }
+
+    fn get_logits(&mut self, position: usize) -> Option<&[f32]> {
+        let mut rows = self.logits.chunks(self.model.vocabulary_size());
+        rows.nth_back(self.state.len().checked_sub(position + 1)?)
+    }
+
+    fn truncate(&mut self, token_count: usize) -> Result<(), EngineError> {
+        self.logits.clear();
+        let token_count = self.state.truncate(token_count.min(self.state.len()));
+        if let Some(coded_state) = &mut self.coded_state {
+            coded_state.records.truncate(token_count / SLICE_TOKENS);
+        }
+        Ok(())
+    }
+
+    fn import(&mut self, slices: &[Slice]) -> Result<(), EngineError> {
+        self.logits.clear();
+        let start = self.state.len();
+        let strip_header = |(index, slice): (usize, &Slice)| {
+            let range = start + index * SLICE_TOKENS..start + (index + 1) * SLICE_TOKENS;
+            get_slice_index(&slice.range)?;
+            let data = check_slice_header(&slice.bytes, &range).map_err(Internal)?;
+            Ok(slice.bytes.slice_ref(data))
+        };
+        let payloads: Vec<_> =
+            (slices.iter().enumerate().map(strip_header)).collect::<Result<_, EngineError>>()?;
+        let result = match &mut self.coded_state {
+            Some(coded_state) => coded_state.import_slices(
+                &payloads,
+                &mut self.state,
+                self.instruction_set,
+                self.evaluator.pool(),
+            ),
+            None => self.import_uncoded(&payloads),
+        };
+        result.or_else(|error| {
+            self.truncate(start)?;
+            Err(Internal(format!(
+                "slices from position {start} on: {error}"
+            )))
+        })
+    }
+
+    fn export(&mut self, range: Range<usize>) -> Result<Bytes, EngineError> {
+        let index = get_slice_index(&range)?;
+        let slice = match &self.coded_state {
+            Some(coded_state) => create_slice(range, &coded_state.records[index]),
+            None => create_slice(range, &self.state.export_slice(index)),
+        };
+        Ok(slice.bytes)
+    }
+
+    /// Omits an incomplete slice, because computing it again takes little time.
+    fn copy_cells(&mut self, range: Range<usize>) -> Result<Cells, EngineError> {
+        get_slice_index(&(range.start..range.start + SLICE_TOKENS))?;
+        let indexes = range.start / SLICE_TOKENS..range.end / SLICE_TOKENS;
+        let records = (self.coded_state.as_ref()).map(|state| &state.records[indexes.clone()]);
+        Ok(Cells {
+            end: indexes.end * SLICE_TOKENS,
+            records: records.unwrap_or_default().into(),
+            parts: (indexes.map(|index| self.state.export_slice(index))).collect(),
+            inexact_start: None,
+        })
+    }
+
+    fn append_cells(&mut self, cells: &Cells) -> Result<(), EngineError> {
+        self.logits.clear();
+        self.import_uncoded(&cells.parts).map_err(Internal)?;
+        self.append_records(cells.records.clone());
+        Ok(())
+    }
+
+    fn count_cache_bytes_per_token(&self) -> usize {
+        self.model.count_slice_bytes() / SLICE_TOKENS
+    }
+
+    fn count_state_bytes_per_token(&self) -> usize {
+        match &self.coded_state {
+            Some(coded_state) => coded_state.codec.bytes_per_token(),
+            None => self.count_cache_bytes_per_token(),
+        }
+    }
+}
+
+fn get_slice_index(range: &Range<usize>) -> Result<usize, EngineError> {
+    (range.start.is_multiple_of(SLICE_TOKENS) && range.len() == SLICE_TOKENS)
+        .then_some(range.start / SLICE_TOKENS)
+        .ok_or_else(|| Internal(format!("tokens {range:?} are not one whole slice")))
+}
