@@ -34,13 +34,9 @@ fn unusable_calibration_gives_the_f16_fingerprint_and_a_reason() {
     }
 
     let calibration = CalibrationSpec::default().write_file(file.path());
-    let other_spec = ModelSpec {
-        architecture: "gemma3",
-        ..ModelSpec::default()
-    };
-    let other_file = other_spec.write_file();
+    let other_file = ModelSpec::create_rejected().write_file();
     let other_calibration = CalibrationSpec::default().write_file(other_file.path());
-    check_fallback(other_file.path(), "failed its check");
+    check_fallback(other_file.path(), "needs kvmesh's own backend");
     let content = std::fs::read(&other_calibration).unwrap();
     std::fs::write(&calibration, &content).unwrap();
     check_fallback(file.path(), "another model file");
@@ -78,7 +74,7 @@ fn fingerprint_does_not_depend_on_the_context_length() {
         };
         let (info, _, session) = load_session(&config).unwrap();
         assert_eq!(info.context_tokens, context_tokens);
-        let estimate = session.weights().estimate_f16_bytes_per_token();
+        let estimate = session.weights().estimate_cache_bytes_per_token();
         assert_eq!(estimate, info.uncoded_state_bytes_per_token as u64);
         info.fingerprint
     });
@@ -91,15 +87,17 @@ fn damaged_slice_does_not_affect_later_state() {
     let _calibration = CalibrationSpec::default().write_file(file.path());
     let (info, _, mut session) = load_with_settings(file.path(), StateFormat::Coded, 1);
     assert_eq!(info.uncoded_state_reason, None);
-    let tokens: Vec<_> = (20..44).collect();
+    let tokens: Vec<_> = (20..60).collect();
     prefill_tokens(&mut session, &tokens);
     let expected_logits = hash_logits(&mut session).unwrap();
-    let slice = session.export(16..19).unwrap();
+    let slice = session.export(16..32).unwrap();
     let mut import_bytes = |bytes: Vec<u8>| {
         session.truncate(16).unwrap();
-        let (range, bytes) = (16..19, bytes.into());
-        let is_accepted = session.import(&[Slice { range, bytes }]).is_ok();
-        assert_eq!(session.token_count(), if is_accepted { 19 } else { 16 });
+        let (range, bytes) = (16..32, bytes.into());
+        let is_accepted = session
+            .import(&tokens[16..32], &[Slice { range, bytes }])
+            .is_ok();
+        assert_eq!(session.token_count(), if is_accepted { 32 } else { 16 });
         is_accepted
     };
     assert!(import_bytes(slice.to_vec()));
@@ -116,7 +114,7 @@ fn damaged_slice_does_not_affect_later_state() {
     session.truncate(16).unwrap();
     prefill_tokens(&mut session, &tokens[16..]);
     assert_eq!(hash_logits(&mut session).unwrap(), expected_logits);
-    assert_eq!(session.export(16..19).unwrap(), slice);
+    assert_eq!(session.export(16..32).unwrap(), slice);
 }
 
 #[test]
@@ -126,5 +124,5 @@ fn real_model_uses_the_built_in_calibration_by_default() {
     assert_eq!(info.uncoded_state_reason, None);
     // `scripts/test-aarch64.sh` compares it between CPUs.
     println!("fingerprint {:?}", info.fingerprint.0);
-    assert!(8 * info.state_bytes_per_token < info.uncoded_state_bytes_per_token);
+    assert!(3 * info.state_bytes_per_token < info.uncoded_state_bytes_per_token);
 }

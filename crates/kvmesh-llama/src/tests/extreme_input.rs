@@ -129,7 +129,7 @@ fn every_combination_of_extreme_sampling_parameters_is_reproducible() {
 }
 
 #[test]
-fn padding_stays_within_the_learned_positions() {
+fn prefill_reaches_the_last_learned_position() {
     let spec = ModelSpec {
         architecture: "gpt2",
         context_tokens: 1024,
@@ -137,15 +137,12 @@ fn padding_stays_within_the_learned_positions() {
     };
     let (info, _, mut session) = load_test_model(spec.write_file().path());
     assert_eq!(info.context_tokens, 1024);
-    let tokens = Vec::from_iter((0..1023).map(|index| 20 + index % 200));
+    let tokens = Vec::from_iter((0..1024).map(|index| 20 + index % 200));
     prefill_tokens(&mut session, &tokens);
     let expected_logits = hash_logits(&mut session).unwrap();
-    for position in 1015..1023 {
-        session.truncate(position).unwrap();
-        prefill_tokens(&mut session, &tokens[position..]);
-        assert_eq!(hash_logits(&mut session).unwrap(), expected_logits);
-    }
-    // No position is left for the padding.
+    session.truncate(992).unwrap();
+    prefill_tokens(&mut session, &tokens[992..]);
+    assert_eq!(hash_logits(&mut session).unwrap(), expected_logits);
     assert!(session.prefill(&[20], &CancellationToken::new()).is_err());
 }
 

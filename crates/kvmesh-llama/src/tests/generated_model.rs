@@ -8,18 +8,17 @@ use rand::{RngExt, SeedableRng};
 use tempfile::NamedTempFile;
 
 const WIDTH: u32 = 64;
-const HEAD_COUNT: u32 = 2;
+/// Of the keys, and of the values.
+const KEY_WIDTH: u32 = 64;
 const LAYER_COUNT: u32 = 2;
 pub const CONTROL_TEXTS: [&str; 4] = ["<unk>", "<s>", "<|im_end|>", "<|im_start|>"];
 
 /// The values are GGUF's type codes.
 #[derive(Clone, Copy, PartialEq)]
 pub enum MatrixType {
-    /// Its kernels depend on the batch size.
     F32 = 0,
     /// llama.cpp also rounds the activations to f16, where they can overflow.
     F16 = 1,
-    /// Repacked, so that the rows beyond a multiple of 4 take another kernel.
     Q4 = 2,
     Q8 = 8,
 }
@@ -42,8 +41,12 @@ pub enum Vocabulary {
 
 #[derive(Clone)]
 pub struct ModelSpec {
-    /// `llama`, `gpt2` (learned positions), `gemma3` (sliding window) or `mamba` (recurrent).
+    /// `llama`, `qwen3`, `gemma3` (a sliding window in the first layer), `gpt2` (learned positions)
+    /// or `mamba` (recurrent).
     pub architecture: &'static str,
+    pub head_size: u32,
+    /// As in Llama 3.
+    pub has_rope_factors: bool,
     pub context_tokens: u32,
     pub matrix_type: MatrixType,
     pub seed: u64,
@@ -59,6 +62,8 @@ impl Default for ModelSpec {
     fn default() -> Self {
         Self {
             architecture: "llama",
+            head_size: 64,
+            has_rope_factors: false,
             context_tokens: 2048,
             matrix_type: MatrixType::Q8,
             seed: 1,
@@ -72,6 +77,22 @@ impl Default for ModelSpec {
 }
 
 impl ModelSpec {
+    /// A model that runs on llama.cpp's backend, because its heads are too small for kvmesh's.
+    pub fn create_rejected() -> Self {
+        Self {
+            head_size: 32,
+            ..Self::default()
+        }
+    }
+
+    /// Two query heads share a key head, except in GPT-2.
+    fn get_query_width(&self) -> u32 {
+        match self.architecture {
+            "gpt2" => KEY_WIDTH,
+            _ => 2 * KEY_WIDTH,
+        }
+    }
+
     pub fn write_file(&self) -> NamedTempFile {
         let (metadata, vocabulary_size) = self.create_metadata();
         let file = NamedTempFile::new().unwrap();
@@ -110,8 +131,15 @@ impl ModelSpec {
             ("embedding_length", WIDTH),
             ("block_count", LAYER_COUNT),
             ("feed_forward_length", WIDTH),
-            ("attention.head_count", HEAD_COUNT),
-            ("attention.sliding_window", 32),
+            (
+                "attention.head_count",
+                self.get_query_width() / self.head_size,
+            ),
+            ("attention.head_count_kv", KEY_WIDTH / self.head_size),
+            ("attention.key_length", self.head_size),
+            ("attention.value_length", self.head_size),
+            ("attention.sliding_window_pattern", 2),
+            ("attention.sliding_window", 40),
             ("ssm.conv_kernel", 4),
             ("ssm.inner_size", 2 * WIDTH),
             ("ssm.state_size", 16),
@@ -165,6 +193,7 @@ impl ModelSpec {
                         rng.random_range(0x2800..0x3400) | rng.random::<u16>() & 0x8000,
                     ),
                     MatrixType::F32 if name.contains("norm") => data.put_f32_le(1.0),
+                    MatrixType::F32 if name.contains("rope") => data.put_f32_le(1.0 + index as f32),
                     MatrixType::F32 if name.ends_with("ssm_a") => data.put_f32_le(-1.0),
                     MatrixType::F32 => data.put_f32_le(rng.random_range(-0.3..0.3)),
                 }
@@ -270,25 +299,23 @@ impl ModelSpec {
             ]);
         } else {
             layer.push(("ffn_norm.weight", vec![WIDTH]));
-            let attention = [
-                "attn_q.weight",
-                "attn_k.weight",
-                "attn_v.weight",
-                "attn_output.weight",
-            ];
-            let feed_forward = ["ffn_gate.weight", "ffn_up.weight", "ffn_down.weight"];
+            layer.extend([
+                ("attn_q.weight", vec![WIDTH, self.get_query_width()]),
+                ("attn_k.weight", vec![WIDTH, KEY_WIDTH]),
+                ("attn_v.weight", vec![WIDTH, KEY_WIDTH]),
+                ("attn_output.weight", vec![self.get_query_width(), WIDTH]),
+                ("ffn_gate.weight", vec![WIDTH, WIDTH]),
+                ("ffn_up.weight", vec![WIDTH, WIDTH]),
+                ("ffn_down.weight", vec![WIDTH, WIDTH]),
+            ]);
+        }
+        if matches!(self.architecture, "gemma3" | "qwen3") {
             layer.extend(
-                attention
-                    .into_iter()
-                    .chain(feed_forward)
-                    .map(|name| (name, vec![WIDTH, WIDTH])),
+                ["attn_q_norm.weight", "attn_k_norm.weight"]
+                    .map(|name| (name, vec![self.head_size])),
             );
         }
         if self.architecture == "gemma3" {
-            layer.extend(
-                ["attn_q_norm.weight", "attn_k_norm.weight"]
-                    .map(|name| (name, vec![WIDTH / HEAD_COUNT])),
-            );
             layer.extend(
                 ["post_attention_norm.weight", "post_ffw_norm.weight"]
                     .map(|name| (name, vec![WIDTH])),
@@ -299,6 +326,9 @@ impl ModelSpec {
             ["token_embd.weight", "output.weight"]
                 .map(|name| (name.to_owned(), vec![WIDTH, vocabulary_size])),
         );
+        if self.has_rope_factors {
+            tensors.push(("rope_freqs.weight".into(), vec![self.head_size / 2]));
+        }
         if self.architecture == "gpt2" {
             tensors.extend([
                 ("output_norm.bias".into(), vec![WIDTH]),

@@ -32,15 +32,8 @@ fn create_tokens(session: &LlamaSession, token_count: usize) -> Vec<Token> {
 }
 
 fn export_slices(session: &mut LlamaSession) -> Vec<Bytes> {
-    let end = session.token_count();
-    let starts = (0..end).step_by(SLICE_TOKENS);
-    starts
-        .map(|start| {
-            session
-                .export(start..end.min(start + SLICE_TOKENS))
-                .unwrap()
-        })
-        .collect()
+    let slices = session.export_slices().unwrap();
+    slices.into_iter().map(|slice| slice.bytes).collect()
 }
 
 fn import_bytes(
@@ -48,10 +41,8 @@ fn import_bytes(
     range: Range<usize>,
     bytes: &[u8],
 ) -> Result<(), EngineError> {
-    session.import(&[Slice {
-        range,
-        bytes: Bytes::copy_from_slice(bytes),
-    }])
+    let bytes = Bytes::copy_from_slice(bytes);
+    session.import(&vec![0; range.len()], &[Slice { range, bytes }])
 }
 
 /// Hashes the logits after the prompt and while 4 tokens are generated.
@@ -88,16 +79,18 @@ fn check_random_splits(
         "{:?}",
         info.uncoded_state_reason
     );
-    let alignment = match info.state_reuse {
-        StateReuse::AnyPosition => 1,
-        StateReuse::WholeSlices => SLICE_TOKENS,
-        StateReuse::Aligned { tokens, .. } => tokens,
+    let alignment = info.state_reuse.get_alignment_tokens();
+    // kvmesh's backend needs the alignment only for imports.
+    let split_alignment = match info.state_reuse {
         StateReuse::Unsupported { reason } => panic!("state is not reusable: {reason}"),
+        StateReuse::WholeSlices => 1,
+        _ => alignment,
     };
     let tokens = create_tokens(&producer, token_count);
     prefill_tokens(&mut producer, &tokens);
     let expected_slices = export_slices(&mut producer);
     let expected_logits = hash_continuation(&mut producer);
+    producer.truncate(token_count).unwrap();
 
     // The default is at most the number of cores.
     for thread_count in 1..=LlamaConfig::default().thread_count.min(3) {
@@ -116,25 +109,21 @@ fn check_random_splits(
                     start
                         + rng
                             .random_range(1..=max_length as usize)
-                            .next_multiple_of(alignment),
+                            .next_multiple_of(split_alignment),
                 );
                 match rng.random_range(0..5) {
                     0 | 1 if end < token_count => {
-                        let middle = rng.random_range(start..end);
-                        let ranges = [start..middle, middle..end]
-                            .into_iter()
-                            .filter(|range| !range.is_empty());
-                        let slices: Vec<_> = ranges
-                            .map(|range| Slice {
-                                bytes: producer.export(range.clone()).unwrap(),
-                                range,
-                            })
-                            .collect();
-                        session.import(&slices).unwrap();
+                        let (start, end) = (start - start % alignment, end - end % alignment);
+                        let mut slices = producer.export_slices().unwrap();
+                        slices.retain(|slice| (start..end).contains(&slice.range.start));
+                        session.truncate(start).unwrap();
+                        session.import(&tokens[start..end], &slices).unwrap();
                     }
                     2 => {
                         prefill_tokens(&mut session, &[77, 78, 79]);
-                        session.truncate(start.saturating_sub(alignment)).unwrap();
+                        session
+                            .truncate(start.saturating_sub(split_alignment))
+                            .unwrap();
                     }
                     _ => prefill_tokens(&mut session, &tokens[start..end]),
                 }
@@ -154,11 +143,24 @@ fn check_random_splits(
 }
 
 #[test]
-fn q8_weights_are_identical_at_any_split_and_thread_count() {
-    let file = ModelSpec::default().write_file();
-    let _calibration = CalibrationSpec::default().write_file(file.path());
-    for state_format in STATE_FORMATS {
-        assert_eq!(check_random_splits(file.path(), state_format, 701, 4), 1);
+fn each_architecture_is_identical_at_any_split_and_thread_count() {
+    for (architecture, has_rope_factors) in [
+        ("llama", false),
+        ("llama", true),
+        ("qwen3", false),
+        ("gemma3", false),
+    ] {
+        let spec = ModelSpec {
+            architecture,
+            has_rope_factors,
+            ..ModelSpec::default()
+        };
+        let file = spec.write_file();
+        let _calibration = CalibrationSpec::default().write_file(file.path());
+        for state_format in [StateFormat::Coded, StateFormat::F16] {
+            let alignment = check_random_splits(file.path(), state_format, 701, 4);
+            assert_eq!(alignment, SLICE_TOKENS, "{architecture}");
+        }
     }
 }
 
@@ -168,7 +170,7 @@ fn check_real_model(state_format: StateFormat) {
         std::env::var("KVMESH_TEST_PROMPT_TOKENS").map_or(601, |text| text.parse().unwrap());
     assert_eq!(
         check_random_splits(&get_real_model_path(), state_format, token_count, 1),
-        1
+        SLICE_TOKENS
     );
 }
 
@@ -180,30 +182,22 @@ fn real_model_with_coded_state_is_identical_at_any_split_and_thread_count() {
 
 #[test]
 #[ignore = "requires scripts/get-model.sh"]
-fn real_model_with_f16_state_is_identical_at_any_split_and_thread_count() {
+fn real_model_with_uncoded_state_is_identical_at_any_split_and_thread_count() {
     check_real_model(StateFormat::F16);
 }
 
 #[test]
-#[ignore = "requires scripts/get-model.sh"]
-fn real_model_with_q8_state_is_identical_at_any_split_and_thread_count() {
-    check_real_model(StateFormat::Q8);
-}
-
-#[test]
-fn batch_dependent_model_is_identical_at_aligned_splits() {
-    let file = ModelSpec {
-        matrix_type: MatrixType::F32,
-        ..ModelSpec::default()
+fn rejected_model_is_identical_at_aligned_splits() {
+    for matrix_type in [MatrixType::F32, MatrixType::Q4, MatrixType::Q8] {
+        let spec = ModelSpec {
+            matrix_type,
+            ..ModelSpec::create_rejected()
+        };
+        let file = spec.write_file();
+        for state_format in [StateFormat::F16, StateFormat::Q8] {
+            assert_eq!(check_random_splits(file.path(), state_format, 701, 4), 32);
+        }
     }
-    .write_file();
-    assert_eq!(
-        check_random_splits(file.path(), StateFormat::Q8, 701, 4),
-        32
-    );
-    check_random_splits(file.path(), StateFormat::F16, 701, 4);
-    let _calibration = CalibrationSpec::default().write_file(file.path());
-    check_random_splits(file.path(), StateFormat::Coded, 701, 4);
 }
 
 #[tokio::test]
@@ -211,7 +205,7 @@ async fn unsplittable_models_answer_reproducibly_and_give_the_reason() {
     for (architecture, expected_reason) in [("gemma3", "sliding-window"), ("mamba", "recurrent")] {
         let file = ModelSpec {
             architecture,
-            ..ModelSpec::default()
+            ..ModelSpec::create_rejected()
         }
         .write_file();
         let config = LlamaConfig {
@@ -239,8 +233,8 @@ async fn unsplittable_models_answer_reproducibly_and_give_the_reason() {
 }
 
 #[test]
-fn generated_f16_state_is_never_reused() {
-    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path());
+fn generated_state_of_a_rejected_model_is_never_reused() {
+    let (_, _, mut session) = load_test_model(ModelSpec::create_rejected().write_file().path());
     let tokens = create_tokens(&session, 50);
     prefill_tokens(&mut session, &tokens);
     hash_continuation(&mut session);
@@ -252,27 +246,44 @@ fn generated_f16_state_is_never_reused() {
 }
 
 #[test]
-fn generated_q8_state_equals_prefilled_state() {
-    let (info, _, mut session) =
-        load_with_settings(ModelSpec::default().write_file().path(), StateFormat::Q8, 1);
-    assert_eq!(info.state_reuse, StateReuse::AnyPosition);
-    let mut tokens = create_tokens(&session, 50);
-    session.set_sampling(&Sampling::default()).unwrap();
-    prefill_tokens(&mut session, &tokens);
-    tokens.extend((0..20).map(|_| session.generate_token().unwrap().unwrap().token));
-    assert_eq!(session.token_count(), 69);
-    let generated_slices = export_slices(&mut session);
-    session.truncate(0).unwrap();
-    prefill_tokens(&mut session, &tokens[..69]);
-    assert!(export_slices(&mut session) == generated_slices);
+fn generated_state_equals_prefilled_state() {
+    let file = ModelSpec::default().write_file();
+    let _calibration = CalibrationSpec::default().write_file(file.path());
+    for state_format in STATE_FORMATS {
+        let (info, _, mut session) = load_with_settings(file.path(), state_format, 1);
+        assert!(info.state_reuse.includes_answers());
+        let mut tokens = create_tokens(&session, 50);
+        let sampling = Sampling {
+            logit_bias: [(session.weights().get_eos_token().unwrap(), -100.0)].into(),
+            ..Sampling::default()
+        };
+        session.set_sampling(&sampling).unwrap();
+        prefill_tokens(&mut session, &tokens);
+        tokens.extend((0..40).map(|_| session.generate_token().unwrap().unwrap().token));
+        assert_eq!(session.token_count(), 89);
+        let generated = (
+            hash_logits(&mut session).unwrap(),
+            export_slices(&mut session),
+        );
+        session.truncate(0).unwrap();
+        prefill_tokens(&mut session, &tokens[..89]);
+        assert!(
+            (
+                hash_logits(&mut session).unwrap(),
+                export_slices(&mut session)
+            ) == generated
+        );
+    }
 }
 
 #[test]
 fn interrupted_prefill_resumes_with_identical_logits() {
-    let file = ModelSpec::default().write_file();
-    let _calibration = CalibrationSpec::default().write_file(file.path());
-    for state_format in STATE_FORMATS {
-        check_interrupted_prefill(load_with_settings(file.path(), state_format, 1).2);
+    for spec in [ModelSpec::default(), ModelSpec::create_rejected()] {
+        let file = spec.write_file();
+        let _calibration = CalibrationSpec::default().write_file(file.path());
+        for state_format in STATE_FORMATS {
+            check_interrupted_prefill(load_with_settings(file.path(), state_format, 1).2);
+        }
     }
 }
 
@@ -304,7 +315,12 @@ fn check_interrupted_prefill(mut session: LlamaSession) {
 
 #[test]
 fn import_rejects_wrong_headers_lengths_and_positions() {
-    let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path());
+    check_rejected_imports(ModelSpec::default());
+    check_rejected_imports(ModelSpec::create_rejected());
+}
+
+fn check_rejected_imports(spec: ModelSpec) {
+    let (_, _, mut session) = load_test_model(spec.write_file().path());
     let tokens = create_tokens(&session, 40);
     prefill_tokens(&mut session, &tokens);
     let slices = export_slices(&mut session);
@@ -338,19 +354,24 @@ fn import_rejects_wrong_headers_lengths_and_positions() {
         );
     }
     import_bytes(&mut session, 0..16, &slices[0]).unwrap();
-    prefill_tokens(&mut session, &tokens[16..]);
+    import_bytes(&mut session, 16..32, &slices[1]).unwrap();
+    prefill_tokens(&mut session, &tokens[32..]);
     assert_eq!(hash_continuation(&mut session), expected_logits);
 }
 
 #[test]
 fn imported_nan_does_not_reach_the_next_prompt() {
     // A coded slice cannot express a NaN.
-    for state_format in [StateFormat::F16, StateFormat::Q8] {
-        let file = ModelSpec::default().write_file();
+    for (spec, state_format) in [
+        (ModelSpec::default(), StateFormat::F16),
+        (ModelSpec::create_rejected(), StateFormat::F16),
+        (ModelSpec::create_rejected(), StateFormat::Q8),
+    ] {
+        let file = spec.write_file();
         let (_, _, mut session) = load_with_settings(file.path(), state_format, 1);
         let tokens = create_tokens(&session, 96);
         prefill_tokens(&mut session, &tokens);
-        let mut slice = session.export(32..96).unwrap().to_vec();
+        let mut slice = session.export(32..48).unwrap().to_vec();
         slice[12..].fill(0xff);
         session.truncate(32).unwrap();
         prefill_tokens(&mut session, &tokens[32..40]);
@@ -359,7 +380,7 @@ fn imported_nan_does_not_reach_the_next_prompt() {
             session.truncate(32).unwrap();
             // Flash attention on Q8 state is unaffected and accepts the slice.
             assert_eq!(
-                import_bytes(&mut session, 32..96, &slice).is_ok(),
+                import_bytes(&mut session, 32..48, &slice).is_ok(),
                 state_format == StateFormat::Q8
             );
             session.truncate(kept_token_count).unwrap();
@@ -381,7 +402,7 @@ fn overflow_from_imported_state_does_not_survive_erase_state() {
     const IMPORTED_RANGE: Range<usize> = 32..157;
     let file = ModelSpec {
         matrix_type: MatrixType::F16,
-        ..ModelSpec::default()
+        ..ModelSpec::create_rejected()
     }
     .write_file();
     let (_, _, mut session) = load_test_model(file.path());
@@ -461,41 +482,35 @@ fn missing_and_damaged_files_are_errors_that_name_the_path() {
     check_error();
 }
 
-/// The probe's few tokens give equal results with these weights, which proves nothing.
-#[test]
-fn weights_with_batch_dependent_kernels_get_fixed_batches() {
-    let file = ModelSpec {
-        matrix_type: MatrixType::Q4,
-        ..ModelSpec::default()
-    }
-    .write_file();
-    for state_format in [StateFormat::F16, StateFormat::Q8] {
-        assert_eq!(check_random_splits(file.path(), state_format, 701, 4), 32);
-    }
-}
-
 /// The ARMv8.0 kernels do not overflow with this state.
 #[cfg(target_arch = "x86_64")]
 #[test]
 fn zeroed_cells_of_a_discarded_batch_do_not_reach_the_next_prompt() {
+    use std::sync::Arc;
+
+    use crate::ffi::Weights;
+    use crate::sequence::{FallbackSequence, Sequence};
+
     let spec = ModelSpec {
         matrix_type: MatrixType::F16,
-        ..ModelSpec::default()
+        ..ModelSpec::create_rejected()
     };
-    let (_, _, mut session) = load_test_model(spec.write_file().path());
-    let tokens = create_tokens(&session, 192);
-    prefill_tokens(&mut session, &tokens[..40]);
-    let expected_logits = hash_logits(&mut session).unwrap();
-    prefill_tokens(&mut session, &tokens[40..157]);
-    let mut slice = session.export(32..157).unwrap().to_vec();
+    let weights = Arc::new(Weights::load(spec.write_file().path()).unwrap());
+    let mut sequence = FallbackSequence::new(weights, &LlamaConfig::default(), 2048).unwrap();
+    let (tokens, interrupt) = (Vec::from_iter(20..212), CancellationToken::new());
+    sequence.prefill(&tokens[..40], &interrupt).unwrap();
+    let expected_logits = sequence.get_logits(39).unwrap().to_vec();
+    sequence.prefill(&tokens[..157], &interrupt).unwrap();
+    let mut slice = sequence.export(32..157).unwrap().to_vec();
     slice[12..].as_chunks_mut().0.fill(0x7bff_u16.to_le_bytes());
-    session.truncate(32).unwrap();
-    import_bytes(&mut session, 32..157, &slice).unwrap();
-    assert!((session.prefill(&tokens[157..], &CancellationToken::new())).is_err());
+    sequence.truncate(32).unwrap();
+    let (range, bytes) = (32..157, slice.into());
+    sequence.import(&[Slice { range, bytes }]).unwrap();
+    assert!(sequence.prefill(&tokens, &interrupt).is_err());
 
-    session.truncate(157).unwrap();
-    session.zero_unused_cells(192 - 157).unwrap();
-    session.truncate(0).unwrap();
-    prefill_tokens(&mut session, &tokens[..40]);
-    assert_eq!(hash_logits(&mut session).unwrap(), expected_logits);
+    sequence.truncate(157).unwrap();
+    sequence.zero_unused_cells(192 - 157).unwrap();
+    sequence.truncate(0).unwrap();
+    sequence.prefill(&tokens[..40], &interrupt).unwrap();
+    assert_eq!(sequence.get_logits(39).unwrap(), expected_logits);
 }

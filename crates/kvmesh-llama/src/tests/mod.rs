@@ -1,6 +1,7 @@
 //! Tests on small generated models, and (ignored by default) on the real one.
 
 mod codec;
+mod drafts;
 mod extreme_input;
 mod generated_calibration;
 pub mod generated_model;
@@ -9,6 +10,7 @@ mod model_files;
 mod prompts;
 mod sampling;
 mod special_tokens;
+mod stored_digests;
 mod suspension;
 mod worker;
 
@@ -52,6 +54,7 @@ fn load_with_settings(
         context_tokens: Some(2048),
         thread_count,
         state_format,
+        ..LlamaConfig::default()
     };
     load_session(&config).unwrap()
 }

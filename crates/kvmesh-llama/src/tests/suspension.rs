@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use serde_json::json;
 
 use super::generated_calibration::CalibrationSpec;
-use super::generated_model::{MatrixType, ModelSpec};
+use super::generated_model::ModelSpec;
 use super::{
     STATE_FORMATS, generate_text, get_real_model_path, load_test_model, load_with_settings,
     prefill_tokens,
@@ -91,12 +91,13 @@ impl Trial<'_> {
                 self.run_other_prompt();
             }
         }
-        let slices = ((0..prompt.len()).step_by(SLICE_TOKENS)).map(|start| {
-            self.session
-                .export(start..prompt.len().min(start + SLICE_TOKENS))
-        });
+        self.session.truncate(prompt.len()).unwrap();
+        let slices = self.session.export_slices().unwrap();
         (
-            slices.map(|slice| blake3::hash(&slice.unwrap())).collect(),
+            slices
+                .iter()
+                .map(|slice| blake3::hash(&slice.bytes))
+                .collect(),
             steps,
         )
     }
@@ -111,8 +112,10 @@ impl Trial<'_> {
         let snapshot = session.suspend(start).unwrap();
 
         let common_count = self.rng.random_range(0..=start / self.alignment) * self.alignment;
-        let copy = (common_count < start && self.rng.random_bool(0.5))
-            .then(|| session.copy_state(common_count..start).unwrap());
+        let copy = (common_count < start
+            && common_count.is_multiple_of(unit)
+            && self.rng.random_bool(0.5))
+        .then(|| session.copy_state(common_count..start).unwrap());
         session.truncate(common_count).unwrap();
         session
             .set_sampling(&list_samplings(99)[self.rng.random_range(0..4)])
@@ -164,12 +167,8 @@ fn check_random_suspensions(path: &Path, state_format: StateFormat, trial_count:
 
 #[test]
 fn random_suspensions_change_no_logit_or_token() {
-    for matrix_type in [MatrixType::Q8, MatrixType::F32] {
-        let file = ModelSpec {
-            matrix_type,
-            ..ModelSpec::default()
-        }
-        .write_file();
+    for spec in [ModelSpec::default(), ModelSpec::create_rejected()] {
+        let file = spec.write_file();
         let _calibration = CalibrationSpec::default().write_file(file.path());
         for state_format in STATE_FORMATS {
             check_random_suspensions(file.path(), state_format, 6);
@@ -186,8 +185,8 @@ fn random_suspensions_change_nothing_with_the_real_model() {
 #[test]
 fn snapshot_and_copy_are_refused_at_another_position() {
     let (_, _, mut session) = load_test_model(ModelSpec::default().write_file().path());
-    generate_text(&mut session, &[50; 40], &Sampling::default(), 2);
-    let copy = session.copy_state(32..40).unwrap();
+    generate_text(&mut session, &[50; 50], &Sampling::default(), 2);
+    let copy = session.copy_state(32..48).unwrap();
     let snapshot = session.suspend(32).unwrap();
     session.truncate(16).unwrap();
     assert!(session.append_copy(&copy).is_err());

@@ -12,7 +12,7 @@ use crate::probe::hash_logits;
 use crate::worker::LlamaEngine;
 
 fn spawn_engine() -> LlamaEngine {
-    let (_, _, session) = load_test_model(ModelSpec::default().write_file().path());
+    let (_, _, session) = load_test_model(ModelSpec::create_rejected().write_file().path());
     LlamaEngine::spawn(session).unwrap()
 }
 
