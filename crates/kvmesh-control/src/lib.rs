@@ -3,12 +3,10 @@
 //! See journal/control-plane.md.
 
 pub mod backoff;
-pub mod contact;
 pub mod links;
 pub mod peers;
 pub mod protocol;
-pub mod pull;
-pub mod push;
 pub mod queueing_delay;
 pub mod reconcile;
+pub mod record_sync;
 pub mod retry_factor;

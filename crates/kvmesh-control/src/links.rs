@@ -4,22 +4,24 @@
 //! which keeps the graph connected however the nearest peers cluster. A link carries records in
 //! both directions while either end selects it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
+use kvmesh_log::sync;
 use kvmesh_platform::timing::{add_jitter, advance_deadline};
-use kvmesh_records::{Member, RecordId};
+use kvmesh_records::Member;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
 use crate::backoff::Backoff;
 use crate::peers::PeerTable;
+use crate::record_sync::compute_membership_push_delay;
 
-/// In a smaller mesh, every link is affordable, and the next push may be hours away.
-pub const MIN_GOSSIP_MEMBER_COUNT: usize = 200;
+/// From this size on, the distant requests of all boxes can saturate the relays.
+pub const LARGE_MESH_MEMBER_COUNT: usize = 200;
 /// Besides the successor. The members with the shortest round trips replace missing nearby peers.
 pub const NEARBY_LINK_COUNT: usize = 3;
 const FALLBACK_LINK_COUNT: usize = 2;
@@ -30,10 +32,10 @@ const MAX_FAILED_LINK_COUNT: usize = 6;
 const MAX_LINK_COUNT: usize = 48;
 /// After this many failures, only the selecting end keeps retrying.
 const MAX_UNSELECTED_FAILURE_COUNT: u32 = 3;
-/// Digest comparisons repair older ones.
-const MAX_GOSSIPED_ID_COUNT: usize = 16;
-/// A `Normal` member record is part of a burst if this many preceded it within a few seconds.
-const BURST_RECORD_COUNT: usize = 3;
+/// The member list is stable after this many push delays without a new member.
+const STABLE_LIST_DELAY_FACTOR: u32 = 8;
+/// Covers two periodic comparisons.
+const RUNNING_PEER_PERIOD: Duration = Duration::from_secs(60);
 /// Distant links also fail because a relay is congested, and their retries then keep it so.
 const DISTANT_RETRY_FACTOR: u32 = 3;
 /// After a power cut, the first syncs with all successors then cost the relays 10 requests a second.
@@ -46,48 +48,21 @@ enum SelectionReason {
     Successor,
 }
 
+#[derive(Default)]
 pub struct Link {
     selection_reason: Option<SelectionReason>,
     pub is_selected_by_peer: bool,
     /// Consecutive requests that timed out. Nothing is pushed over a failed link.
     pub failure_count: u32,
-    /// Whether this box refused a request because it had not caught up.
-    pub has_refused_request: bool,
-    pub pending_ids: BTreeSet<RecordId>,
-    /// Records that were gossiped over other links, oldest first. The next push announces them.
-    pub gossiped_ids: VecDeque<RecordId>,
-    pub push_deadline: Option<Instant>,
-    /// When the last push that needs a response was sent.
-    pub reliable_push_time: Option<Instant>,
+    /// Whether the gate has kept records from the peer.
+    pub has_withheld_records: bool,
     pub sync_deadline: Option<Instant>,
     pub is_syncing: bool,
 }
 
 impl Link {
-    fn new() -> Self {
-        Self {
-            selection_reason: None,
-            is_selected_by_peer: false,
-            failure_count: 0,
-            has_refused_request: false,
-            pending_ids: BTreeSet::new(),
-            gossiped_ids: VecDeque::new(),
-            push_deadline: None,
-            reliable_push_time: None,
-            sync_deadline: None,
-            is_syncing: false,
-        }
-    }
-
     pub fn is_selected(&self) -> bool {
         self.selection_reason.is_some()
-    }
-
-    pub fn add_gossiped_id(&mut self, id: RecordId) {
-        if self.gossiped_ids.len() == MAX_GOSSIPED_ID_COUNT {
-            self.gossiped_ids.pop_front();
-        }
-        self.gossiped_ids.push_back(id);
     }
 
     pub fn is_up(&self) -> bool {
@@ -110,8 +85,6 @@ pub struct LinkTable {
     nearby_peers: Vec<NodeId>,
     /// Whether `nearby_peers` was set since the start, even if to none.
     pub has_loaded_nearby_peers: bool,
-    /// When the last `Normal` member records were accepted, oldest first.
-    pub record_times: [Option<Instant>; BURST_RECORD_COUNT],
     /// When this process last learned of a new member.
     pub last_growth_time: Option<Instant>,
 }
@@ -177,6 +150,33 @@ impl LinkTable {
     /// Whether no link's peer was heard from within `period`.
     pub fn is_silent(&self, period: Duration) -> bool {
         !(self.links.keys()).any(|peer| self.peers.get_status(peer).was_heard_within(period))
+    }
+
+    /// While most boxes are off, the periodic comparisons find the only running ones. With
+    /// `adds_running_peers`, a box with few working links also returns those.
+    pub fn list_working_links(&self, adds_running_peers: bool) -> Vec<sync::Link> {
+        let links = self.links.iter().filter(|(_, link)| link.is_up());
+        let describe_link = |peer: &NodeId| sync::Link {
+            peer: *peer,
+            is_nearby: self.is_nearby(peer),
+        };
+        let mut links: Vec<_> = links.map(|(peer, _)| describe_link(peer)).collect();
+        if adds_running_peers && links.len() < NEARBY_LINK_COUNT {
+            let mut peers = self.peers.list_recent_senders(RUNNING_PEER_PERIOD);
+            peers.retain(|peer| links.iter().all(|link| link.peer != *peer));
+            let peers = peers.into_iter().take(NEARBY_LINK_COUNT);
+            links.extend(peers.map(|peer| sync::Link {
+                peer,
+                is_nearby: true,
+            }));
+        }
+        links
+    }
+
+    pub fn is_member_list_growing(&self, member_count: usize) -> bool {
+        let stable_period = STABLE_LIST_DELAY_FACTOR * compute_membership_push_delay(member_count);
+        self.last_growth_time
+            .is_some_and(|time| time.elapsed() < stable_period)
     }
 
     pub fn has_working_link(&self) -> bool {
@@ -261,12 +261,12 @@ impl LinkTable {
             link.is_selected() || link.is_selected_by_peer || selection.contains_key(peer)
         });
         for (peer, reason) in selection {
-            let link = self.links.entry(peer).or_insert_with(Link::new);
+            let link = self.links.entry(peer).or_default();
             if link.selection_reason.replace(reason).is_none() {
                 let mut delay = Duration::ZERO;
                 if reason == SelectionReason::Successor
                     && nearby_count == NEARBY_LINK_COUNT
-                    && members.len() >= MIN_GOSSIP_MEMBER_COUNT
+                    && members.len() >= LARGE_MESH_MEMBER_COUNT
                 {
                     delay = (SUCCESSOR_SYNC_PERIOD_PER_MEMBER * members.len() as u32)
                         .mul_f64(rng.random());
@@ -280,7 +280,7 @@ impl LinkTable {
     /// Records whether `peer` selects this box. Returns whether the link exists afterwards.
     pub fn set_selected_by_peer(&mut self, peer: NodeId, is_selected: bool) -> bool {
         if is_selected && self.links.len() < MAX_LINK_COUNT {
-            self.links.entry(peer).or_insert_with(Link::new);
+            self.links.entry(peer).or_default();
         }
         let Some(link) = self.links.get_mut(&peer) else {
             return false;
@@ -311,8 +311,6 @@ impl LinkTable {
             .min(Backoff::LINK_SYNC.max_interval);
         link.failure_count = link.failure_count.saturating_add(1);
         link.sync_deadline = Some(Instant::now() + add_jitter(interval, rng));
-        link.pending_ids.clear();
-        link.push_deadline = None;
         if !link.is_selected() && link.failure_count >= MAX_UNSELECTED_FAILURE_COUNT {
             self.links.remove(peer);
         }
@@ -328,17 +326,8 @@ impl LinkTable {
         }
     }
 
-    /// Pushes wait while their peer fails `may_serve_records`.
-    pub fn get_next_deadline(
-        &self,
-        may_serve_records: impl Fn(&NodeId) -> bool,
-    ) -> Option<Instant> {
-        let get_deadlines = |(peer, link): (&NodeId, &Link)| {
-            [
-                link.push_deadline.filter(|_| may_serve_records(peer)),
-                link.sync_deadline.filter(|_| !link.is_syncing),
-            ]
-        };
-        self.links.iter().flat_map(get_deadlines).flatten().min()
+    pub fn get_next_deadline(&self) -> Option<Instant> {
+        let idle_links = self.links.values().filter(|link| !link.is_syncing);
+        idle_links.filter_map(|link| link.sync_deadline).min()
     }
 }

@@ -1,13 +1,12 @@
 //! The datagrams of the service `Records`.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use kvmesh_core::codec::{decode_versioned, encode_versioned};
-use kvmesh_log::sync::Summary;
+use kvmesh_log::sync::{IdRange, Listing, Offer, Summary};
 use kvmesh_platform::MAX_DATAGRAM_BYTES;
-use kvmesh_records::{Record, RecordId, RecordKey, Urgency};
+use kvmesh_records::{Record, RecordId, SetKind, Urgency};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -15,11 +14,10 @@ const PROTOCOL_VERSION: u8 = 1;
 /// The encoded records in one datagram.
 pub const MAX_CHUNK_BYTES: usize = MAX_DATAGRAM_BYTES - 16;
 pub const MAX_ANNOUNCEMENT_BYTES: usize = 11;
-/// Leaves 54 bytes for a cursor.
+/// Fills a datagram.
 pub const MAX_ANNOUNCEMENT_COUNT: usize = 118;
-
-/// No record is shorter, so a request for one chunk has few IDs.
-pub const MIN_RECORD_BYTES: usize = 100;
+/// Of one [`Request::List`].
+pub const MAX_RANGE_COUNT: usize = 64;
 
 /// Offers a record without its content.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -43,54 +41,47 @@ pub enum Request {
     Join {
         record: Bytes,
     },
-    /// New records. `is_selected` tells whether the sender selected the receiver as a link.
-    /// The response, if requested, is `()`.
+    /// New records of one set. `is_selected` tells whether the sender selected the receiver as a
+    /// link. The response, if requested, is `()`.
     Push {
         is_selected: bool,
-        records: Bytes,
-        announcements: Vec<Announcement>,
+        set: SetKind,
+        offer: Offer<RecordId>,
     },
     /// The sender no longer selects the receiver as a link. There is no response.
     Unlink,
-    /// The response is a [`CompareResponse`].
+    /// Asks for the digests of the sets up to `last_set`. The response is a [`CompareResponse`].
     Compare {
         is_selected: bool,
-        digest: u64,
-        log_summary: Summary,
+        last_set: SetKind,
+        digests: Digests,
     },
-    /// Asks for the records in the buckets of `bucket_mask`. The response is a [`ListResponse`].
+    /// The response is a [`ListResponse`].
     List {
-        bucket_mask: u128,
-        cursor: Option<RecordKey>,
+        set: SetKind,
+        ranges: Vec<IdRange>,
     },
-    /// The response is one chunk, from `offset`, of the concatenation of the records in `ids` that
-    /// the receiver has.
-    Pull {
+    /// The response is `Bytes`: one page, from `offset`, of the concatenated `Option<Bytes>` of the
+    /// records `ids`.
+    Get {
         ids: Vec<RecordId>,
         offset: u32,
     },
-    /// Offers a record. The response is whether it is on the receiver's flash.
-    Confirm(Announcement),
-    /// Asks for the revocations and invitation closures. The response is a [`ListResponse`], which
-    /// is empty if `digest` is that of the receiver's.
-    ListRevocations {
-        digest: u64,
-        cursor: Option<RecordKey>,
-    },
-    /// `digest` covers the sender's revocations, optionally with the member list. The response is a
-    /// [`DigestResponse`].
-    QueryChanges {
-        log_summary: Summary,
-        digest: u64,
+    /// Offers records. The response is whether all are on the receiver's flash.
+    Confirm {
+        set: SetKind,
+        ids: Vec<RecordId>,
     },
     Broadcast(BroadcastRequest),
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct DigestResponse {
-    /// `None` while a starting sender looks for a synced peer.
-    pub is_different: Option<bool>,
-    pub log_summary: Summary,
+/// What a box has. Each end of a comparison pulls what it lacks.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Digests {
+    pub log: Summary,
+    /// Of the first sets of [`SetKind::ALL`]. While the gate is closed to the receiver, those are
+    /// the revocations and the closures.
+    pub records: Vec<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -100,29 +91,18 @@ pub struct JoinResponse {
     pub records: Bytes,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct CompareResponse {
     pub observed_address: Option<SocketAddr>,
-    /// Empty if the digests are equal.
-    pub bucket_digests: Vec<[u8; 8]>,
-    pub log_summary: Summary,
+    pub digests: Digests,
+    /// Whether the sender is still looking for a synced peer. Its response then proves no contact
+    /// with the mesh.
+    pub is_starting: bool,
 }
 
+/// The listings of as many of the first ranges as fit a datagram.
 #[derive(Default, Serialize, Deserialize)]
-pub struct ListResponse {
-    pub announcements: Vec<Announcement>,
-    pub next_cursor: Option<RecordKey>,
-}
-
-impl ListResponse {
-    pub fn create_page<'a>(records: impl Iterator<Item = &'a Arc<Record>>) -> Self {
-        let page: Vec<_> = records.take(MAX_ANNOUNCEMENT_COUNT).collect();
-        Self {
-            announcements: page.iter().map(|record| record.as_ref().into()).collect(),
-            next_cursor: (page.get(MAX_ANNOUNCEMENT_COUNT - 1)).map(|record| record.header.key),
-        }
-    }
-}
+pub struct ListResponse(pub Vec<Listing<RecordId>>);
 
 #[derive(Serialize, Deserialize)]
 pub enum BroadcastRequest {

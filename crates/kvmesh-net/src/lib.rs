@@ -8,4 +8,5 @@ pub mod log;
 pub mod mesh;
 pub mod neighbors;
 pub mod operator;
+mod pull;
 pub mod transport;

@@ -2,7 +2,6 @@
 //! members' own. This crate verifies, merges and saves them. `kvmesh-net` replicates them.
 
 mod admission;
-mod buckets;
 mod closure;
 mod content;
 mod credentials;
@@ -22,7 +21,6 @@ mod view;
 mod zone;
 
 pub use admission::{Admission, MAX_BOXES_PER_OPEN_INVITATION, is_invitation_full};
-pub use buckets::{BUCKET_COUNT, compare_buckets, is_in_buckets};
 pub use closure::ClosureCandidates;
 pub use content::{Content, Member, MemberRecord, MembershipBody};
 pub use credentials::{Certificate, Credentials, Invitation, MAX_LABEL_BYTES};
@@ -36,6 +34,6 @@ pub use record::{
 pub use record_file::commit_record_file;
 pub use record_set::{REPLICA_COUNT, RecordSet};
 pub use storage::{Storage, format_segment_path};
-pub use topic::{CONTEXT_SIZE_SLOT, MemberTopic, RecordKey, Topic, Urgency};
+pub use topic::{CONTEXT_SIZE_SLOT, MemberTopic, RecordKey, SetKind, Topic, Urgency};
 pub use view::{MeshView, SignedChange, encode_view};
 pub use zone::ZoneId;

@@ -2,17 +2,16 @@
 //! the same digests, whatever the order of arrival.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, OnceLock};
 
 use kvmesh_core::identity::{NodeId, PublicKey};
 
-use crate::buckets::{BUCKET_COUNT, get_bucket_index};
 use crate::content::{Content, Member};
 use crate::error::InsertError;
 use crate::quota::Quota;
 use crate::record::{MAX_MEMBER_COUNT, REVOKING_CLOSURE_VERSION, Record, RecordId, derive_slot};
-use crate::topic::{MemberTopic, RecordKey, Topic};
+use crate::topic::{MemberTopic, RecordKey, SetKind, Topic};
 
 /// The boxes that must have an operator change on flash before it is confirmed.
 pub const REPLICA_COUNT: usize = 3;
@@ -26,9 +25,9 @@ pub struct RecordSet {
     /// The last membership record of each box that a closure has unlisted here. Boxes do not exchange these.
     expelled_memberships: BTreeMap<NodeId, Arc<Record>>,
     quotas: BTreeMap<MemberTopic, Quota>,
-    bucket_digests: [u64; BUCKET_COUNT],
-    revocation_digest: u64,
-    membership_digest: u64,
+    ids_by_set: [BTreeSet<RecordId>; SetKind::ALL.len()],
+    /// The XOR of each set's IDs.
+    digests: [u64; SetKind::ALL.len()],
     members: BTreeMap<NodeId, Arc<Member>>,
     member_list: OnceLock<Arc<[Arc<Member>]>>,
     /// The encoded size of all records that were ever removed or replaced.
@@ -44,9 +43,8 @@ impl RecordSet {
             admitted_boxes: BTreeMap::new(),
             expelled_memberships: BTreeMap::new(),
             quotas: BTreeMap::new(),
-            bucket_digests: [0; BUCKET_COUNT],
-            revocation_digest: 0,
-            membership_digest: 0,
+            ids_by_set: Default::default(),
+            digests: Default::default(),
             members: BTreeMap::new(),
             member_list: OnceLock::new(),
             removed_bytes: 0,
@@ -91,7 +89,7 @@ impl RecordSet {
             .collect();
         self.records_by_key.insert(key, record.clone());
         self.records_by_id.insert(record.id, record.clone());
-        self.toggle_digest(record);
+        self.toggle_id(record);
         if let Content::Membership(member) = &record.content {
             self.expelled_memberships.remove(&member.id);
             self.members.insert(member.id, member.clone());
@@ -142,7 +140,7 @@ impl RecordSet {
         let record = self.records_by_key.remove(key)?;
         self.records_by_id.remove(&record.id);
         self.removed_bytes += record.encoded.len() as u64;
-        self.toggle_digest(&record);
+        self.toggle_id(&record);
         if key.topic == Topic::Membership {
             self.members.remove(&key.signer);
             self.member_list.take();
@@ -150,14 +148,11 @@ impl RecordSet {
         Some(record)
     }
 
-    fn toggle_digest(&mut self, record: &Record) {
-        let bits = u64::from_le_bytes(record.id.0);
-        self.bucket_digests[get_bucket_index(record.id)] ^= bits;
-        if record.header.key.topic.is_revocation_topic() {
-            self.revocation_digest ^= bits;
-        }
-        if record.header.key.topic == Topic::Membership {
-            self.membership_digest ^= bits;
+    fn toggle_id(&mut self, record: &Record) {
+        let set_index = record.header.key.topic.get_set() as usize;
+        self.digests[set_index] ^= u64::from_le_bytes(record.id.0);
+        if !self.ids_by_set[set_index].remove(&record.id) {
+            self.ids_by_set[set_index].insert(record.id);
         }
     }
 
@@ -281,24 +276,19 @@ impl RecordSet {
         self.records_by_id.get(id)
     }
 
-    /// Iterates in key order over the latest records after `cursor`, or over all.
-    pub fn iter_after(&self, cursor: Option<RecordKey>) -> impl Iterator<Item = &Arc<Record>> {
-        let start = cursor.map_or(Bound::Unbounded, Bound::Excluded);
-        self.records_by_key
-            .range((start, Bound::Unbounded))
-            .map(|(_, record)| record)
+    /// In ID order.
+    pub fn list_ids(&self, set: SetKind, ids: RangeInclusive<RecordId>) -> Vec<RecordId> {
+        self.ids_by_set[set as usize].range(ids).copied().collect()
     }
 
-    /// Iterates over the revocations and invitation closures after `cursor`, or over all.
-    pub fn iter_revocations(
-        &self,
-        cursor: Option<RecordKey>,
-    ) -> impl Iterator<Item = &Arc<Record>> {
-        (self.iter_after(cursor)).take_while(|record| record.header.key.topic.is_revocation_topic())
+    /// Iterates over the revocations and invitation closures.
+    pub fn iter_revocations(&self) -> impl Iterator<Item = &Arc<Record>> {
+        let records = self.records_by_key.values();
+        records.take_while(|record| record.header.key.topic.is_revocation_topic())
     }
 
     pub fn has_revocations(&self) -> bool {
-        self.iter_revocations(None).next().is_some()
+        self.iter_revocations().next().is_some()
     }
 
     /// Whether a box that lists no other member may be the last of its mesh: it has revocations,
@@ -330,24 +320,18 @@ impl RecordSet {
             .clone()
     }
 
-    pub fn bucket_digests(&self) -> &[u64; BUCKET_COUNT] {
-        &self.bucket_digests
+    /// In the order of [`SetKind::ALL`].
+    pub fn digests(&self) -> [u64; SetKind::ALL.len()] {
+        self.digests
     }
 
     /// Of the revocations and closures.
     pub fn revocation_digest(&self) -> u64 {
-        self.revocation_digest
-    }
-
-    /// The XOR of the IDs of the membership records.
-    pub fn membership_digest(&self) -> u64 {
-        self.membership_digest
+        self.digests[SetKind::Revocations as usize] ^ self.digests[SetKind::Closures as usize]
     }
 
     pub fn compute_digest(&self) -> u64 {
-        self.bucket_digests
-            .iter()
-            .fold(0, |digest, bucket| digest ^ bucket)
+        self.digests.iter().fold(0, |digest, other| digest ^ other)
     }
 }
 

@@ -15,7 +15,40 @@ pub enum Topic {
     Member(MemberTopic),
 }
 
+/// The sets in which records are replicated, in the order in which a box pulls them from a peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SetKind {
+    Revocations,
+    Closures,
+    Members,
+    /// Advertisements and evidence.
+    MemberRecords,
+}
+
+impl SetKind {
+    pub const ALL: [Self; 4] = [
+        Self::Revocations,
+        Self::Closures,
+        Self::Members,
+        Self::MemberRecords,
+    ];
+
+    /// Whether its records can end a box's membership. They pass the revocation gate.
+    pub fn is_revoking(self) -> bool {
+        self <= Self::Closures
+    }
+}
+
 impl Topic {
+    pub fn get_set(self) -> SetKind {
+        match self {
+            Self::Revocation => SetKind::Revocations,
+            Self::InvitationClosure => SetKind::Closures,
+            Self::Membership => SetKind::Members,
+            Self::Template | Self::TemplateHistory | Self::Member(_) => SetKind::MemberRecords,
+        }
+    }
+
     pub fn is_operator_topic(self) -> bool {
         self < Self::Membership
     }
@@ -95,8 +128,7 @@ impl MemberTopic {
 pub enum Urgency {
     /// No delay.
     Immediate,
-    /// About 1 s, or about 20 s on a distant link during a burst of member records. In a large
-    /// mesh, a few boxes get an advertisement only with a later push or a repair.
+    /// About 1 s, and longer on a distant link.
     Normal,
     /// About an hour.
     Lazy,

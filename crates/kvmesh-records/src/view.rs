@@ -18,7 +18,7 @@ use crate::topic::Topic;
 pub fn encode_view(box_id: NodeId, records: &RecordSet) -> Bytes {
     let mut encoded = box_id.0.to_vec();
     for record in records
-        .iter_revocations(None)
+        .iter_revocations()
         .chain(records.iter_topic(Topic::Membership))
     {
         encoded.extend_from_slice(&record.encoded);
@@ -83,7 +83,7 @@ impl MeshView {
 
     /// Returns each revocation and closure.
     pub fn list_revocation_records(&self) -> Vec<SignedChange> {
-        (self.records.iter_revocations(None))
+        (self.records.iter_revocations())
             .map(|record| SignedChange {
                 encoded: record.encoded.clone(),
             })

@@ -18,25 +18,34 @@ pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct RevocationSyncGate {
     local_id: NodeId,
-    pub start_time: Instant,
-    /// Whether this box started without other members, and no join address has responded since.
-    pub is_join_pending: bool,
-    /// The comparisons that are downloading a revocation, which may be that of a served peer.
-    pub download_count: usize,
+    start_time: Instant,
+    is_join_pending: bool,
     synced_peers: BTreeSet<NodeId>,
     is_open: bool,
 }
 
 impl RevocationSyncGate {
-    pub fn new(start_time: Instant, local_id: NodeId, is_join_pending: bool) -> Self {
+    pub(super) fn new(start_time: Instant, local_id: NodeId, is_join_pending: bool) -> Self {
         Self {
             local_id,
             start_time,
             is_join_pending,
-            download_count: 0,
             synced_peers: BTreeSet::new(),
             is_open: false,
         }
+    }
+
+    pub fn start_time(&self) -> Instant {
+        self.start_time
+    }
+
+    /// Whether this box started without other members, and no join address has responded since.
+    pub fn is_join_pending(&self) -> bool {
+        self.is_join_pending
+    }
+
+    pub(super) fn finish_join(&mut self) {
+        self.is_join_pending = false;
     }
 
     /// Whether this box serves every member, for the rest of the process.
@@ -58,15 +67,9 @@ impl RevocationSyncGate {
         now >= self.start_time + CATCH_UP_TIMEOUT
     }
 
-    /// Accepts `peers`, all of whose revocations are in `records`, unless a download is running.
-    /// A dishonest peer can prolong a download, so that exception ends with [`CATCH_UP_TIMEOUT`].
-    pub fn add_synced_peers(
-        &mut self,
-        peers: &BTreeSet<NodeId>,
-        records: &RecordSet,
-        now: Instant,
-    ) {
-        if self.is_open || (self.download_count > 0 && !self.is_overdue(now)) {
+    /// Accepts `peers`, all of whose revocations are in `records`.
+    pub(super) fn add_synced_peers(&mut self, peers: &BTreeSet<NodeId>, records: &RecordSet) {
+        if self.is_open {
             return;
         }
         self.synced_peers.extend(peers);

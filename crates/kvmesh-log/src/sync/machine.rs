@@ -31,20 +31,50 @@ const SERIES_WINDOW: Duration = Duration::from_secs(900);
 const SERIES_PAUSE_PER_MEMBER: Duration = Duration::from_millis(500);
 /// The longest wait of an item for its blob. One push then offers both, unless the download is slow.
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(2);
-/// While items spread, digests differ although none is lost. A listing waits for their pushes.
-const SETTLING_DURATION: Duration = Duration::from_secs(4);
-/// One pull usually delivers what the others would. After this time, a slow or dishonest peer no
-/// longer delays the next pull.
-const EXCLUSIVE_PULL_DURATION: Duration = Duration::from_secs(2);
 const MAX_PULL_COUNT: usize = 16;
 /// The next comparison finds the difference again.
 const MAX_PULL_FAILURE_COUNT: u32 = 3;
 const PULL_RETRY_INTERVAL: Duration = Duration::from_secs(2);
-/// Per peer and direction. The digests show any further items.
-const MAX_QUEUED_ID_COUNT: usize = 256;
 const MAX_PAST_DIGEST_COUNT: usize = 64;
 /// A larger table drops the peers without pending work.
 const MAX_IDLE_PEER_COUNT: usize = 128;
+
+/// What differs between the replicated sets.
+#[derive(Clone, Copy)]
+pub struct SyncLimits {
+    /// While items spread, digests differ although none is lost. A listing waits this long for their pushes.
+    pub settling_duration: Duration,
+    /// One pull usually delivers what the others would. After this time without progress, a slow or
+    /// dishonest peer no longer delays the next pull.
+    pub stall_timeout: Duration,
+    /// The same despite progress.
+    pub max_exclusive_duration: Duration,
+    /// Per peer and direction. The digests show any further items.
+    pub max_queued_id_count: usize,
+}
+
+impl SyncLimits {
+    const LOG: Self = Self {
+        settling_duration: Duration::from_secs(4),
+        stall_timeout: Duration::from_secs(2),
+        max_exclusive_duration: Duration::from_secs(2),
+        max_queued_id_count: 256,
+    };
+}
+
+/// A push over a nearby link waits for `hold_duration` and a random part of `nearby_period`.
+#[derive(Clone, Copy)]
+pub struct PushTiming {
+    pub hold_duration: Duration,
+    pub nearby_period: Duration,
+}
+
+impl PushTiming {
+    pub const IMMEDIATE: Self = Self {
+        hold_duration: Duration::ZERO,
+        nearby_period: NEARBY_PUSH_PERIOD,
+    };
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Link {
@@ -80,6 +110,8 @@ struct PeerSync<Id> {
     listing_deadline: Option<Instant>,
     pull_start_time: Option<Instant>,
     pull_failure_count: u32,
+    /// Whether pulls wait for those of another set.
+    is_blocked: bool,
 }
 
 impl<Id> Default for PeerSync<Id> {
@@ -97,17 +129,20 @@ impl<Id> Default for PeerSync<Id> {
             listing_deadline: None,
             pull_start_time: None,
             pull_failure_count: 0,
+            is_blocked: false,
         }
     }
 }
 
 impl<Id> PeerSync<Id> {
     fn is_idle(&self) -> bool {
-        self.push_deadline.is_none()
-            && !self.is_pushing
-            && self.announced_ids.is_empty()
-            && self.listing_deadline.is_none()
-            && self.pull_start_time.is_none()
+        self.push_deadline.is_none() && !self.is_pushing && !self.has_pending_pull()
+    }
+
+    fn has_pending_pull(&self) -> bool {
+        !self.announced_ids.is_empty()
+            || self.listing_deadline.is_some()
+            || self.pull_start_time.is_some()
     }
 
     fn advance_push(&mut self, time: Instant) {
@@ -135,6 +170,7 @@ impl<Id> PeerSync<Id> {
     fn get_pull_time(&self, now: Instant) -> Option<Instant> {
         match self.pull_start_time {
             Some(_) => None,
+            None if self.is_blocked => None,
             None if self.announced_ids.is_empty() => self.listing_deadline,
             None => Some(now),
         }
@@ -146,13 +182,23 @@ pub struct SyncMachine<Id> {
     /// A peer with one of these has nothing new. Newest first.
     past_digests: VecDeque<SetDigest>,
     change_time: Option<Instant>,
+    /// When a pull last received a page.
+    progress_time: Option<Instant>,
+    limits: SyncLimits,
     peers: BTreeMap<NodeId, PeerSync<Id>>,
     rng: StdRng,
 }
 
 impl<Id: Copy + Ord> SyncMachine<Id> {
+    /// With the limits of the log.
     pub fn new(digest: SetDigest, rng: StdRng) -> Self {
+        Self::with_limits(digest, SyncLimits::LOG, rng)
+    }
+
+    pub fn with_limits(digest: SetDigest, limits: SyncLimits, rng: StdRng) -> Self {
         Self {
+            limits,
+            progress_time: None,
             digest,
             past_digests: VecDeque::new(),
             change_time: None,
@@ -199,24 +245,39 @@ impl<Id: Copy + Ord> SyncMachine<Id> {
         is_held: bool,
         now: Instant,
     ) {
-        let start_time = now + MAX_HOLD_DURATION * u32::from(is_held);
+        let timing = PushTiming {
+            hold_duration: MAX_HOLD_DURATION * u32::from(is_held),
+            ..PushTiming::IMMEDIATE
+        };
+        self.schedule_pushes(ids, links, member_count, timing, now);
+        self.cancel_fetches(ids);
+    }
+
+    /// Like [`Self::add_items`]. Call [`Self::cancel_fetches`] afterwards.
+    pub fn schedule_pushes(
+        &mut self,
+        ids: &[Id],
+        links: &[Link],
+        member_count: usize,
+        timing: PushTiming,
+        now: Instant,
+    ) {
+        let start_time = now + timing.hold_duration;
         for link in links {
             let state = self.peers.entry(link.peer).or_default();
             let mut new_ids = ids.iter().filter(|id| !state.announced_ids.contains(id));
             let Some(first_id) = new_ids.next() else {
                 continue;
             };
-            let free_count = MAX_QUEUED_ID_COUNT.saturating_sub(state.pending_ids.len());
+            let max_count = self.limits.max_queued_id_count;
+            let free_count = max_count.saturating_sub(state.pending_ids.len());
             let queued_ids = [first_id].into_iter().chain(new_ids).take(free_count);
             state.pending_ids.extend(queued_ids);
             let is_repeated = state
                 .push_time
                 .is_some_and(|time| now - time < REPEATED_PUSH_WINDOW);
             let period = if link.is_nearby {
-                NEARBY_PUSH_PERIOD
-            } else if state.push_deadline.is_some() {
-                // With a new draw for each item, the earliest would win, and the rate would grow.
-                continue;
+                timing.nearby_period
             } else if is_repeated {
                 REPEATED_PUSH_PERIOD_PER_MEMBER * member_count as u32
             } else {
@@ -226,10 +287,20 @@ impl<Id: Copy + Ord> SyncMachine<Id> {
             let series_time = state.get_series_time(now).filter(|_| !link.is_nearby);
             let pause = SERIES_PAUSE_PER_MEMBER * member_count as u32;
             let start_time = series_time.map_or(start_time, |time| start_time.max(time + pause));
-            state.advance_push(start_time + period.mul_f64(self.rng.random()));
+            // With a new draw for each item, the earliest would win, and the rate would grow.
+            let latest_time = start_time + period;
+            if link.is_nearby || state.push_deadline.is_none_or(|time| time > latest_time) {
+                state.advance_push(start_time + period.mul_f64(self.rng.random()));
+            }
         }
+    }
+
+    /// Notes that this box has, or has refused, the items `ids`.
+    pub fn cancel_fetches(&mut self, ids: &[Id]) {
         for state in self.peers.values_mut() {
-            state.announced_ids.retain(|id| !ids.contains(id));
+            for id in ids {
+                state.announced_ids.remove(id);
+            }
         }
     }
 
@@ -267,10 +338,11 @@ impl<Id: Copy + Ord> SyncMachine<Id> {
 
     /// Notes that `peer` has the items `ids`. Those for which `is_missing` holds are fetched.
     pub fn handle_offer(&mut self, peer: NodeId, ids: &[Id], is_missing: impl Fn(&Id) -> bool) {
+        let max_count = self.limits.max_queued_id_count;
         let state = self.get_peer(peer);
         for id in ids {
             state.pending_ids.remove(id);
-            if is_missing(id) && state.announced_ids.len() < MAX_QUEUED_ID_COUNT {
+            if is_missing(id) && state.announced_ids.len() < max_count {
                 state.announced_ids.insert(*id);
             }
         }
@@ -279,9 +351,10 @@ impl<Id: Copy + Ord> SyncMachine<Id> {
 
     /// Call for each digest of `peer`, after inserting the items of the same message.
     pub fn handle_digest(&mut self, peer: NodeId, digest: SetDigest, now: Instant) {
+        let settling_duration = self.limits.settling_duration;
         let is_settled = self
             .change_time
-            .is_none_or(|time| now - time >= SETTLING_DURATION);
+            .is_none_or(|time| now - time >= settling_duration);
         let is_equal = digest == self.digest;
         if is_equal && !self.peers.contains_key(&peer) {
             return;
@@ -298,7 +371,7 @@ impl<Id: Copy + Ord> SyncMachine<Id> {
             state.listing_deadline = None;
         } else {
             let is_immediate = is_settled && state.announced_ids.is_empty();
-            let delay = SETTLING_DURATION * u32::from(!is_immediate);
+            let delay = settling_duration * u32::from(!is_immediate);
             state.listing_deadline.get_or_insert(now + delay);
         }
     }
@@ -338,6 +411,28 @@ impl<Id: Copy + Ord> SyncMachine<Id> {
             state.is_push_forced = false;
             state.push_deadline = None;
         }
+    }
+
+    /// The peers from which a pull is due or running.
+    pub fn iter_pulled_peers(&self) -> impl Iterator<Item = NodeId> {
+        let states = self.peers.iter();
+        states.filter_map(|(peer, state)| state.has_pending_pull().then_some(*peer))
+    }
+
+    pub fn is_announced(&self, id: &Id) -> bool {
+        let mut states = self.peers.values();
+        states.any(|state| state.announced_ids.contains(id))
+    }
+
+    /// Until the next call, no pull from `peers` starts.
+    pub fn block_pulls(&mut self, peers: &BTreeSet<NodeId>) {
+        for (peer, state) in &mut self.peers {
+            state.is_blocked = peers.contains(peer);
+        }
+    }
+
+    pub fn record_progress(&mut self, now: Instant) {
+        self.progress_time = Some(now);
     }
 
     pub fn finish_pull(&mut self, peer: NodeId, is_complete: bool, now: Instant) {
@@ -398,7 +493,9 @@ impl<Id: Copy + Ord> SyncMachine<Id> {
     /// Call for the `ids` of a fetch from `peer`, which may have been refused or removed.
     pub fn cancel_fetch(&mut self, peer: NodeId, ids: &[Id]) {
         let state = self.get_peer(peer);
-        state.announced_ids.retain(|id| !ids.contains(id));
+        for id in ids {
+            state.announced_ids.remove(id);
+        }
     }
 
     pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
@@ -421,10 +518,11 @@ impl<Id: Copy + Ord> SyncMachine<Id> {
             .peers
             .values()
             .filter_map(|state| state.pull_start_time);
-        let time = start_times
-            .clone()
-            .max()
-            .map_or(now, |time| time + EXCLUSIVE_PULL_DURATION);
+        let time = start_times.clone().max().map_or(now, |start_time| {
+            let progress_time = start_time.max(self.progress_time.unwrap_or(start_time));
+            (progress_time + self.limits.stall_timeout)
+                .min(start_time + self.limits.max_exclusive_duration)
+        });
         (start_times.count() < MAX_PULL_COUNT).then_some(time)
     }
 

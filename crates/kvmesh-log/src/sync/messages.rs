@@ -8,7 +8,7 @@ use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::listing::{IdRange, Listing, truncate_digest};
+use super::listing::{IdRange, ItemId, Listing};
 use super::machine::SetDigest;
 use crate::{BlobRef, EntryId, Register};
 
@@ -25,7 +25,7 @@ pub const MAX_WINDOW_SIZE: usize = 8;
 pub type BlobId = [u8; 8];
 
 pub fn compute_set_digest(register: &Register) -> SetDigest {
-    truncate_digest(register.digest())
+    EntryId::from_prefix(&register.digest().0).0
 }
 
 /// What a box has. Every comparison and push carries one in each direction.
@@ -46,9 +46,9 @@ pub struct BlobNotice {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Offer {
+pub enum Offer<Id = EntryId> {
     Entries(Vec<Bytes>),
-    Ids(Vec<EntryId>),
+    Ids(Vec<Id>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -178,11 +178,19 @@ pub(super) fn compute_blob_id(blob: &BlobRef) -> BlobId {
     *digest.0.first_chunk().expect("a digest has 32 bytes")
 }
 
-/// Answers [`Request::GetEntries`].
-pub fn encode_entry_page(register: &Register, ids: &[EntryId], offset: usize) -> Bytes {
-    let ids = ids.iter().take(MAX_REQUESTED_ENTRY_COUNT);
-    let bytes = ids.flat_map(|id| encode(&register.get(id).map(|entry| entry.encoded())));
-    bytes.skip(offset).take(MAX_CHUNK_BYTES).collect()
+/// Returns one page, from `offset`, of the requested `items`.
+pub fn encode_entry_page<'a>(
+    items: impl Iterator<Item = Option<&'a Bytes>>,
+    offset: usize,
+) -> Bytes {
+    let encodings = items
+        .take(MAX_REQUESTED_ENTRY_COUNT)
+        .map(|item| encode(&item));
+    encodings
+        .flatten()
+        .skip(offset)
+        .take(MAX_CHUNK_BYTES)
+        .collect()
 }
 
 /// Returns up to `max_count` complete items of the concatenated `pages`, and the rest.

@@ -12,6 +12,6 @@ mod tests;
 
 pub use blob_encoding::{BlobSketch, EncodedBlob, MAX_CHUNK_COUNT};
 pub use downloads::{BlobDownloads, ChunkQuery, MissingBlob};
-pub use listing::{IdRange, Listing};
-pub use machine::{Link, SetDigest, SyncMachine, Transmit};
+pub use listing::{IdRange, ItemId, ItemSet, Listing};
+pub use machine::{Link, PushTiming, SetDigest, SyncLimits, SyncMachine, Transmit};
 pub use messages::*;

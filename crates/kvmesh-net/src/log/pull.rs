@@ -6,10 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
-use kvmesh_log::sync::{
-    IdRange, ListResponse, MAX_CHUNK_BYTES, MAX_REQUESTED_ENTRY_COUNT, PeerState, Request, Summary,
-    decode_entry_pages,
-};
+use kvmesh_log::sync::{IdRange, ListResponse, Listing, PeerState, Request, Summary};
 use kvmesh_log::{BlobRef, Entry, EntryError, EntryId, Insertion, MAX_ENTRY_BYTES};
 use kvmesh_platform::LockMap;
 use parking_lot::Mutex;
@@ -18,20 +15,62 @@ use tokio::time::{Instant, sleep, timeout};
 use super::calls::CallPolicy;
 use super::handle::Log;
 use super::replica::Rejection;
+use crate::pull::{PullSource, download_listing, fetch_items};
 
-/// Beyond one per new entry. Two levels of ranges take 1,057, so only a dishonest peer needs more.
-const MAX_LISTING_COUNT: usize = 2048;
 /// An entry that a peer drops after listing it was replaced by one that the listing may omit.
 const MAX_PASS_COUNT: usize = 3;
 /// How long a pull waits for the blobs of a few imported entries, while a holder responds.
 const IMPORT_TIMEOUT: Duration = Duration::from_secs(600);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
-struct FetchOutcome {
-    /// Whether the peer no longer has one of the entries.
-    has_absent_entry: bool,
-    added_count: usize,
+/// The log of one peer.
+struct EntrySource<'a> {
+    log: &'a Log,
+    peer: NodeId,
+    policy: CallPolicy,
+    /// The peer's latest. Without one, it is taken to have the blobs of its entries.
+    summary: Option<Summary>,
+}
+
+impl PullSource for EntrySource<'_> {
+    type Id = EntryId;
+    const MAX_ITEM_BYTES: usize = MAX_ENTRY_BYTES;
+
+    fn compare_listing(
+        &mut self,
+        listing: &Listing,
+        range: IdRange,
+    ) -> (Vec<EntryId>, Vec<IdRange>) {
+        self.log.read(|register| listing.compare(register, range))
+    }
+
+    fn retain_missing(&mut self, ids: &mut Vec<EntryId>) {
+        self.log
+            .read(|register| ids.retain(|id| !register.contains(id)));
+    }
+
+    async fn request_listings(&mut self, ranges: &[IdRange]) -> Option<Vec<Listing>> {
+        let request = self.log.request_listing(self.peer, ranges[0], self.policy);
+        let response = request.await?;
+        self.summary = Some(response.summary);
+        Some(Vec::from_iter(response.listing))
+    }
+
+    async fn request_page(&mut self, ids: &[EntryId], prefix: &[u8]) -> Option<Bytes> {
+        let request = Request::GetEntries {
+            ids: ids.to_vec(),
+            offset: prefix.len() as u32,
+        };
+        self.log.call_peer(self.peer, &request, self.policy).await
+    }
+
+    async fn accept_items(&mut self, items: &[(EntryId, Bytes)]) -> Option<usize> {
+        let summary = self.summary.as_ref();
+        let result = self
+            .log
+            .accept_entries(self.peer, items, summary, self.policy);
+        result.await
+    }
 }
 
 /// Lets concurrent merges with one peer share their requests.
@@ -127,7 +166,13 @@ impl Log {
                 .await?;
             let (state, summary) = (root.state, root.summary.clone());
             let is_covered = self.lock_replica().machine.has_had_digest(&summary.digest);
-            if is_covered || self.download_listing(peer, root, policy).await? {
+            let mut source = EntrySource {
+                log: self,
+                peer,
+                policy,
+                summary: Some(root.summary),
+            };
+            if is_covered || download_listing(&mut source, Vec::from_iter(root.listing)).await? {
                 let mut replica = self.lock_replica();
                 replica.handle_summary(peer, &summary, &[]);
                 replica.machine.record_listing(peer, summary.digest);
@@ -149,94 +194,26 @@ impl Log {
             .await
     }
 
-    /// Downloads the entries of `root` and its subranges. Returns whether `peer` still had all.
-    async fn download_listing(
-        &self,
-        peer: NodeId,
-        root: ListResponse,
-        policy: CallPolicy,
-    ) -> Option<bool> {
-        let (mut range, mut response) = (IdRange::default(), root);
-        let mut pending_ranges = Vec::new();
-        let mut remaining_count = MAX_LISTING_COUNT;
-        let mut is_complete = true;
-        while let Some(listing) = &response.listing {
-            let (ids, ranges) = self.read(|register| listing.compare(register, range));
-            pending_ranges.extend(ranges);
-            let summary = Some(&response.summary);
-            let outcome = self.fetch_entries(peer, &ids, summary, policy).await?;
-            is_complete &= !outcome.has_absent_entry;
-            remaining_count = (remaining_count + outcome.added_count).checked_sub(1)?;
-            let Some(next_range) = pending_ranges.pop() else {
-                break;
-            };
-            range = next_range;
-            response = self.request_listing(peer, range, policy).await?;
-        }
-        Some(is_complete)
-    }
-
     /// Downloads the entries `ids`, which a push of `peer` has offered.
     pub(super) async fn fetch_offered_entries(&self, peer: NodeId, ids: &[EntryId]) -> Option<()> {
-        self.fetch_entries(peer, ids, None, self.select_policy(&peer))
-            .await?;
-        Some(())
+        let mut source = EntrySource {
+            log: self,
+            peer,
+            policy: self.select_policy(&peer),
+            summary: None,
+        };
+        fetch_items(&mut source, ids.to_vec()).await.map(drop)
     }
 
-    /// Downloads and inserts those of the entries `ids` that this box lacks. Without the `summary`
-    /// of `peer`, it is taken to have their blobs.
-    async fn fetch_entries(
-        &self,
-        peer: NodeId,
-        ids: &[EntryId],
-        summary: Option<&Summary>,
-        policy: CallPolicy,
-    ) -> Option<FetchOutcome> {
-        let mut outcome = FetchOutcome::default();
-        let mut remaining_ids = ids.to_vec();
-        // The start of the first remaining entry.
-        let mut buffer = Vec::new();
-        loop {
-            if buffer.is_empty() {
-                self.read(|register| remaining_ids.retain(|id| !register.contains(id)));
-            }
-            if remaining_ids.is_empty() {
-                return Some(outcome);
-            }
-            let request_length = remaining_ids.len().min(MAX_REQUESTED_ENTRY_COUNT);
-            let request = Request::GetEntries {
-                ids: remaining_ids[..request_length].to_vec(),
-                offset: buffer.len() as u32,
-            };
-            let page: Bytes = self.call_peer(peer, &request, policy).await?;
-            buffer.extend_from_slice(&page);
-            let (items, rest) = decode_entry_pages(&buffer, request_length);
-            let is_progress = !items.is_empty() || page.len() == MAX_CHUNK_BYTES;
-            if !is_progress || rest.len() > MAX_ENTRY_BYTES + 3 {
-                return None;
-            }
-            buffer = rest.to_vec();
-            let mut received = Vec::new();
-            for (id, item) in std::iter::zip(remaining_ids.drain(..items.len()), items) {
-                match item {
-                    Some(encoded) => received.push((id, encoded)),
-                    None => outcome.has_absent_entry = true,
-                }
-            }
-            self.accept_entries(peer, &received, summary, policy, &mut outcome)
-                .await?;
-        }
-    }
-
-    /// Returns `None` if an entry is invalid, or `peer` does not deliver what proves it.
+    /// Returns the number of new entries, or `None` if one is invalid or `peer` does not deliver
+    /// what proves it.
     async fn accept_entries(
         &self,
         peer: NodeId,
         received: &[(EntryId, Bytes)],
         summary: Option<&Summary>,
         policy: CallPolicy,
-        outcome: &mut FetchOutcome,
-    ) -> Option<()> {
+    ) -> Option<usize> {
         let mut entries = Vec::new();
         let mut imports = Vec::new();
         for (id, encoded) in received {
@@ -260,9 +237,10 @@ impl Log {
             entries.push((entry.id() == id).then_some(entry)?);
         }
         let results = self.insert_entries(Some(peer), &entries, &blobs);
+        let mut added_count = 0;
         for (entry, result) in std::iter::zip(&entries, results) {
             match result {
-                Ok(Insertion::Added { .. }) => outcome.added_count += 1,
+                Ok(Insertion::Added { .. }) => added_count += 1,
                 Ok(_) => {}
                 Err(_) => self
                     .lock_replica()
@@ -277,7 +255,7 @@ impl Log {
         self.lock_replica()
             .add_holder(peer, summary.unwrap_or(&unknown_summary), &ids);
         self.inner.driver_wakeup.notify_one();
-        Some(())
+        Some(added_count)
     }
 
     /// A name can arrive long before the member list, which is much larger.

@@ -92,7 +92,7 @@ impl Log {
         pushes.get(&peer).is_some_and(condition) && pushes.remove(&peer).is_some()
     }
 
-    fn get_digest(&self) -> SetDigest {
+    pub(crate) fn get_digest(&self) -> SetDigest {
         self.lock_replica().machine.digest()
     }
 

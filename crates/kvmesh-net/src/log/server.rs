@@ -63,8 +63,10 @@ impl Log {
                     responder.respond(&encode(&response));
                 }
                 Request::GetEntries { ids, offset } => {
-                    let page =
-                        self.read(|register| encode_entry_page(register, &ids, offset as usize));
+                    let page = self.read(|register| {
+                        let entries = ids.iter().map(|id| Some(register.get(id)?.encoded()));
+                        encode_entry_page(entries, offset as usize)
+                    });
                     responder.respond(&encode(&page));
                 }
                 Request::GetMember(id) if self.directory().may_serve_records(&peer) => {

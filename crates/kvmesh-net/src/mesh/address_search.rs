@@ -11,13 +11,15 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kvmesh_control::backoff::Backoff;
-use kvmesh_control::reconcile::{MAX_SMALL_MESH_MEMBER_COUNT, Message, select_direct_peers};
+use kvmesh_control::reconcile::{Message, select_direct_peers};
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::SetKind;
 use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::calls::RetryPolicy;
 use super::handle::Mesh;
+use super::join::MAX_SMALL_MESH_MEMBER_COUNT;
 
 /// Outlasts the path discoveries of 1,000 boxes.
 const MIN_ISOLATION: Duration = Duration::from_secs(50);
@@ -43,8 +45,8 @@ impl Mesh {
         let (peers, neighbors) = (&state.link_table.peers, state.link_table.nearby_peers());
         let was_heard = |id| peers.get_status(id).was_heard_within(MIN_NEIGHBOR_SILENCE);
         // In a small mesh, all members are neighbors, which this box pings anyway.
-        let is_needed = state.contact.is_isolated
-            && state.contact.contact_time.elapsed() >= MIN_ISOLATION
+        let is_needed = state.reconciler.contact().is_isolated()
+            && state.reconciler.contact().contact_time().elapsed() >= MIN_ISOLATION
             && state.records.members().len() > MAX_SMALL_MESH_MEMBER_COUNT
             && !neighbors.iter().any(was_heard);
         is_needed.then(|| neighbors.to_vec())
@@ -67,13 +69,18 @@ impl Mesh {
                     let senders = self.find_running_members(&neighbors, &mut rng).await;
                     let _ = timeout(QUERY_TIMEOUT, self.query_any_member(&senders)).await;
                 }
-                let isolation = self.lock_state().contact.contact_time.elapsed();
+                let isolation = self
+                    .lock_state()
+                    .reconciler
+                    .contact()
+                    .contact_time()
+                    .elapsed();
                 (self.sleep_with_jitter(Backoff::ADDRESS_SEARCH.compute_interval_after(isolation)))
                     .await;
             } else {
                 sleep(ADDRESS_POLL_INTERVAL).await;
             }
-            if self.lock_state().contact.contact_time >= poll_time {
+            if self.lock_state().reconciler.contact().contact_time() >= poll_time {
                 if has_moved {
                     // That search exchanges addresses until this box can list its own.
                     self.lock_state().reconcile(Message::LinksLost);
@@ -101,7 +108,7 @@ impl Mesh {
             for peers in (transport.list_sweep_targets(neighbors, rng)).chunks(BATCH_SIZE) {
                 transport.send_pings(direct_peers.next());
                 sleep(DIRECT_RESPONSE_TIMEOUT).await;
-                if self.has_heard_member_since(start_time) {
+                if !transport.peers().list_senders_since(start_time).is_empty() {
                     break 'search;
                 }
                 transport.send_pings(peers);
@@ -114,8 +121,8 @@ impl Mesh {
 
     /// Ends the isolation. The periodic comparison asks a sender only once.
     async fn query_any_member(&self, peers: &[NodeId]) {
-        let digest = self.lock_state().records.revocation_digest();
-        let query_peer = |peer: &NodeId| self.query_changes(*peer, digest, RetryPolicy::PERSISTENT);
+        let query_peer =
+            |peer: &NodeId| self.compare_with(*peer, SetKind::Closures, RetryPolicy::PERSISTENT);
         let mut queries =
             FuturesUnordered::from_iter(peers.iter().take(QUERIED_PEER_COUNT).map(query_peer));
         while let Some(result) = queries.next().await {

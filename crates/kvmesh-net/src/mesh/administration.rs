@@ -3,14 +3,14 @@
 mod commands;
 mod context_sizes;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_control::backoff::Backoff;
 use kvmesh_control::protocol::Request;
 use kvmesh_core::identity::NodeId;
-use kvmesh_records::{Record, encode_view};
+use kvmesh_log::sync::{ItemId, Offer};
+use kvmesh_records::{RecordId, RecordKey, SetKind, encode_view};
 use tokio::time::{Instant, sleep};
 
 use super::calls::RetryPolicy;
@@ -24,7 +24,8 @@ impl Mesh {
     /// Resolves once this box serves some peers after its start, or has found no synced peer in time.
     pub async fn wait_for_synced_peer(&self) {
         let is_pending = || {
-            let gate = &self.lock_state().reconciler.gate;
+            let state = self.lock_state();
+            let gate = state.reconciler.gate();
             !gate.is_open() && !gate.has_synced_peer() && !gate.is_overdue(Instant::now())
         };
         while is_pending() {
@@ -32,15 +33,15 @@ impl Mesh {
         }
     }
 
-    /// Returns whether `peer` accepts this box as a member. It sends an empty push, which every
-    /// release answers, and also a box that has no synced peer yet.
+    /// Returns whether `peer` accepts this box as a member. It sends an empty push, which a box
+    /// answers even without a synced peer.
     pub async fn ping_peer(&self, peer: NodeId) -> bool {
-        (self.send_ping(peer, RetryPolicy::NORMAL.with_urgency(true))).await
-    }
-
-    async fn send_ping(&self, peer: NodeId, policy: RetryPolicy) -> bool {
-        let is_selected = self.lock_state().link_table.is_selected(&peer);
-        let request = kvmesh_control::push::create_inline_push(is_selected, &[], Vec::new());
+        let request = Request::Push {
+            is_selected: self.lock_state().link_table.is_selected(&peer),
+            set: SetKind::Revocations,
+            offer: Offer::Ids(Vec::new()),
+        };
+        let policy = RetryPolicy::NORMAL.with_urgency(true);
         self.call_peer::<()>(peer, &request, policy).await.is_some()
     }
 
@@ -59,20 +60,22 @@ impl Mesh {
         encode_view(self.local_id(), &self.lock_state().records)
     }
 
-    pub(super) async fn wait_until_saved(
-        &self,
-        peer: NodeId,
-        records: &[Arc<Record>],
-    ) -> Option<()> {
+    /// Resolves once `peer` has this box's revocations and closures of `keys` on flash. Another record
+    /// of the same key, such as a closure of an earlier release, has the same effect.
+    pub(super) async fn wait_until_saved(&self, peer: NodeId, keys: &[RecordKey]) -> Option<()> {
         let deadline = Instant::now() + PEER_SAVE_TIMEOUT;
-        let policy = RetryPolicy::QUORUM;
         let mut poll_count = 0;
-        for record in records {
-            // Another record of the same key, such as a closure of an earlier release, has the same effect.
-            let announcement =
-                (&**self.lock_state().records.get_by_key(&record.header.key)?).into();
-            let request = Request::Confirm(announcement);
-            while !self.call_peer::<bool>(peer, &request, policy).await? {
+        let groups = keys.chunk_by(|key, other| key.topic == other.topic);
+        for keys in groups.flat_map(|keys| keys.chunks(RecordId::MAX_LISTED_COUNT)) {
+            let get_id = |key| Some(self.lock_state().records.get_by_key(key)?.id);
+            let request = Request::Confirm {
+                set: keys[0].topic.get_set(),
+                ids: keys.iter().map(get_id).collect::<Option<_>>()?,
+            };
+            while !self
+                .call_peer::<bool>(peer, &request, RetryPolicy::QUORUM)
+                .await?
+            {
                 if Instant::now() > deadline {
                     return None;
                 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use kvmesh_control::backoff::Backoff;
 use kvmesh_control::protocol::{Request, decode_message, encode_message};
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::SetKind;
 use serde::de::DeserializeOwned;
 
 use super::handle::{MIN_CONGESTING_MEMBER_COUNT, Mesh};
@@ -112,8 +113,9 @@ impl Mesh {
             }
         };
         let transport = self.transport();
-        let is_distant_sample =
-            is_distant && policy.attempt_count == 1 && self.lock_state().reconciler.gate.is_open();
+        let is_distant_sample = is_distant
+            && policy.attempt_count == 1
+            && self.lock_state().reconciler.gate().is_open();
         let permit = if !policy.is_urgent {
             transport
                 .acquire_permit(
@@ -123,10 +125,10 @@ impl Mesh {
                 .await
         } else if policy.is_immediate {
             transport.acquire_permit(None, Priority::Immediate).await
-        } else if matches!(request, Request::Pull { .. })
+        } else if matches!(request, Request::Get { .. })
             && self.get_members().len() < MIN_CONGESTING_MEMBER_COUNT
         {
-            // Its window paces a download. Gaps would leave three quarters of a slow link unused.
+            // Its round trips pace a download. Gaps would leave three quarters of a slow link unused.
             transport.acquire_permit(None, Priority::Immediate).await
         } else if is_distant_sample && transport.was_recently_congested() {
             // Peer sampling takes congested relays for a partition, and would add to their queues.
@@ -138,10 +140,8 @@ impl Mesh {
             .call_with_retries(peer, Service::Records, &payload, permit, choose_step)
             .await?;
         // Their small packets would make a distant peer look like a fast link.
-        if !matches!(
-            request,
-            Request::ListRevocations { .. } | Request::QueryChanges { .. }
-        ) {
+        if !matches!(request, Request::Compare { last_set, .. } if *last_set < SetKind::MemberRecords)
+        {
             (transport.peers()).record_round_trip(&peer, response.round_trip_time);
         }
         decode_message(&response.payload)
@@ -172,7 +172,7 @@ impl Mesh {
 
     fn select_background_priority(&self, peer: &NodeId, is_expedited: bool) -> Priority {
         let state = self.lock_state();
-        if state.pull_queue.is_bulk() || !state.link_table.has_nearby_peers() {
+        if !state.link_table.has_nearby_peers() {
             return Priority::Expedited;
         }
         match (state.link_table.is_distant(peer), is_expedited) {

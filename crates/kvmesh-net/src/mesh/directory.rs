@@ -2,10 +2,9 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use kvmesh_control::links::{NEARBY_LINK_COUNT, iter_successors};
+use kvmesh_control::links::iter_successors;
 use kvmesh_control::reconcile::{Message, select_direct_peers};
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
@@ -22,8 +21,6 @@ use crate::transport::{PeerDirectory, Service};
 
 /// Covers the excluded side of a split building.
 const MAX_EXCLUDED_PEER_COUNT: usize = 1000;
-/// Covers two periodic comparisons.
-const RUNNING_PEER_PERIOD: Duration = Duration::from_secs(60);
 
 impl PeerDirectory for Mutex<State> {
     fn get_credential(&self) -> Bytes {
@@ -80,7 +77,7 @@ impl PeerDirectory for Mutex<State> {
 
     fn list_direct_peers(&self) -> Vec<NodeId> {
         let state = self.lock();
-        if !state.reconciler.search.paces_first_contacts() {
+        if !state.reconciler.paces_first_contacts() {
             return Vec::new();
         }
         select_direct_peers(state.link_table.nearby_peers()).to_vec()
@@ -128,12 +125,12 @@ impl MemberDirectory for Mutex<State> {
     }
 
     fn is_join_pending(&self) -> bool {
-        self.lock().reconciler.gate.is_join_pending
+        self.lock().reconciler.gate().is_join_pending()
     }
 
     fn has_yet_to_join(&self) -> bool {
         let state = self.lock();
-        state.reconciler.gate.has_yet_to_join(&state.records)
+        state.reconciler.gate().has_yet_to_join(&state.records)
     }
 
     fn list_nearby_peers(&self) -> Vec<NodeId> {
@@ -141,24 +138,7 @@ impl MemberDirectory for Mutex<State> {
     }
 
     fn list_working_links(&self) -> Vec<Link> {
-        let table = &self.lock().link_table;
-        let links = table.links.iter().filter(|(_, link)| link.is_up());
-        let describe_link = |peer: &NodeId| Link {
-            peer: *peer,
-            is_nearby: table.is_nearby(peer),
-        };
-        let mut links: Vec<_> = links.map(|(peer, _)| describe_link(peer)).collect();
-        if links.len() < NEARBY_LINK_COUNT {
-            // While most boxes are off, the periodic comparisons find the only running ones.
-            let mut peers = table.peers.list_recent_senders(RUNNING_PEER_PERIOD);
-            peers.retain(|peer| links.iter().all(|link| link.peer != *peer));
-            let peers = peers.into_iter().take(NEARBY_LINK_COUNT);
-            links.extend(peers.map(|peer| Link {
-                peer,
-                is_nearby: true,
-            }));
-        }
-        links
+        self.lock().link_table.list_working_links(true)
     }
 
     fn is_link_selected(&self, peer: &NodeId) -> bool {
@@ -177,8 +157,8 @@ impl MemberDirectory for Mutex<State> {
 
     fn record_quorum_read(&self, peer: Option<NodeId>) {
         let mut state = self.lock();
-        if let Some(peer) = peer.filter(|_| state.contact.is_isolated) {
-            state.record_response(peer);
+        if let Some(peer) = peer.filter(|_| state.reconciler.contact().is_isolated()) {
+            state.reconcile(Message::Responded(peer));
         }
         if !state.has_synced {
             state.select_links_now();

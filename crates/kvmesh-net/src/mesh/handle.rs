@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_control::reconcile::Message;
@@ -11,10 +12,11 @@ use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_log::templates::PublishedTemplate;
 use kvmesh_platform::Platform;
 use kvmesh_records::{
-    Content, Member, MemberRecord, MemberTopic, MeshError, Storage, Topic, Urgency,
+    Content, Member, MemberRecord, MemberTopic, MeshError, SetKind, Storage, Topic, Urgency,
 };
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 use super::state::{MeshChange, State};
 use crate::gateway::{Gateway, GatewayState};
@@ -46,7 +48,6 @@ pub(super) struct Inner {
     /// The transport locks it too, so it is never held during a call into the transport.
     pub state: Arc<Mutex<State>>,
     pub storage: tokio::sync::Mutex<Storage>,
-    pub sync_lock: tokio::sync::Mutex<()>,
 }
 
 impl Mesh {
@@ -168,7 +169,7 @@ impl Mesh {
 
     /// Whether this box is joining or comparing records, so that its member list may be partial.
     pub fn is_catching_up(&self) -> bool {
-        self.lock_state().is_joining || self.inner.sync_lock.try_lock().is_err()
+        self.lock_state().is_catching_up()
     }
 
     /// Whether this box joined over a very lossy path, and has yet to download a whole member list.
@@ -179,7 +180,27 @@ impl Mesh {
 
     /// Whether announced records have yet to arrive. Congestion can pause their download.
     pub fn is_downloading(&self) -> bool {
-        !self.lock_state().pull_queue.is_empty()
+        let state = self.lock_state();
+        SetKind::ALL.iter().any(|set| state.sync.is_pulling(*set))
+    }
+
+    /// The requests since the start that this box sends even in an idle mesh, and their responses.
+    pub fn count_periodic_packets(&self) -> u64 {
+        self.lock_state().periodic_packet_count
+    }
+
+    /// Whether this box has reached none of the other members for a minute.
+    pub fn is_isolated(&self) -> bool {
+        let state = self.lock_state();
+        let contact = state.reconciler.contact();
+        contact.has_isolation_timed_out(Instant::now()) && state.records.members().len() > 1
+    }
+
+    /// Replaces that minute, and the one for which requests wait after a start, for tests.
+    pub fn set_isolation_timeout(&self, timeout: Duration) {
+        self.lock_state().reconciler.set_isolation_timeout(timeout);
+        self.currency()
+            .update_tracker(|tracker, _| tracker.set_start_timeout(timeout));
     }
 
     /// Tells the mesh its reachable neighbors, nearest first. Records travel over a few of them.
@@ -205,7 +226,7 @@ impl Mesh {
     }
 
     /// Tells the mesh that `peer` is looking for neighbors. Until it has some, its few distant links
-    /// may all be down, and the dissemination of a revocation finds it only by chance.
+    /// may all be down, and the ring and the search for a revocation find it only by chance.
     pub fn report_searching_peer(&self, peer: NodeId) {
         self.lock_state().reconcile(Message::Contact(peer));
     }

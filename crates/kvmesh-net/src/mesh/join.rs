@@ -8,21 +8,23 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kvmesh_control::backoff::Backoff;
 use kvmesh_control::protocol::{JoinResponse, Request};
-use kvmesh_control::reconcile::{MAX_SMALL_MESH_MEMBER_COUNT, Message};
+use kvmesh_control::reconcile::Message;
 use kvmesh_core::codec::encode;
 use kvmesh_core::identity::NodeId;
 use kvmesh_platform::timing::add_jitter;
-use kvmesh_records::{MembershipBody, Topic, Urgency};
+use kvmesh_records::{MembershipBody, SetKind, Topic, Urgency};
 use rand::seq::IteratorRandom;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::calls::RetryPolicy;
+use super::exchange::DOWNLOAD_POLL_INTERVAL;
 use super::handle::Mesh;
 use super::join_schedule::JoinSchedule;
 use super::state::State;
-use super::sync::DOWNLOAD_POLL_INTERVAL;
 use crate::transport::{Identification, PROTOCOL_VERSION, PathLoad};
 
+/// In a larger mesh, most members are distant, and no neighbors.
+pub const MAX_SMALL_MESH_MEMBER_COUNT: usize = 25;
 /// How long a join may take before its address is identified again.
 const FIRST_REIDENTIFICATION_DELAY: Duration = Duration::from_secs(3);
 /// A box that has identified itself is running, so its silence is loss.
@@ -74,6 +76,18 @@ impl Mesh {
         }
     }
 
+    /// Notes the `address` from which `peer` hears this box.
+    pub(super) fn record_observed_address(&self, peer: NodeId, address: Option<SocketAddr>) {
+        let listed_address = self
+            .get_member(&self.local_id())
+            .map(|member| member.address);
+        if let Some((listed, observed)) = listed_address.zip(address)
+            && (listed.ip() != observed.ip() || self.lock_state().unconfirmed_address.is_some())
+        {
+            self.publish_membership(Some((peer, observed)));
+        }
+    }
+
     /// Tries the join addresses in turn whenever the box has no working link.
     pub(super) async fn run_join_loop(self) {
         let mut failure_count = 0;
@@ -92,12 +106,13 @@ impl Mesh {
                 // A box that restarts during its join may have a neighbor that is as unconnected.
                 let has_few_members = state.records.members().len() <= MAX_SMALL_MESH_MEMBER_COUNT;
                 (!state.has_synced && (has_few_members || !state.link_table.has_nearby_peers()))
-                    || (state.reconciler.gate.is_join_pending && !state.reconciler.gate.is_open())
+                    || (state.reconciler.gate().is_join_pending()
+                        && !state.reconciler.gate().is_open())
             };
             let is_overdue = is_unconnected && {
                 let state = self.lock_state();
-                state.reconciler.gate.start_time.elapsed() > FIRST_LINK_TIMEOUT
-                    || state.contact.is_isolated
+                state.reconciler.gate().start_time().elapsed() > FIRST_LINK_TIMEOUT
+                    || state.reconciler.contact().is_isolated()
             };
             let delay = if !is_overdue && !self.may_be_first_box() && !self.has_lost_links() {
                 (failure_count, schedule) = (0, None);
@@ -127,7 +142,7 @@ impl Mesh {
                     if !untried_addresses.is_empty() {
                         continue;
                     }
-                    self.start_new_mesh();
+                    self.lock_state().reconcile(Message::FoundedMesh);
                 }
                 let Some(identification) = identification else {
                     continue;
@@ -148,14 +163,7 @@ impl Mesh {
     /// Whether this box is at a join address, and has yet to join through another.
     fn may_be_first_box(&self) -> bool {
         let is_at_join_address = !self.inner.own_join_addresses.lock().is_empty();
-        is_at_join_address && self.lock_state().reconciler.gate.is_join_pending
-    }
-
-    fn start_new_mesh(&self) {
-        let state = &mut *self.lock_state();
-        state.reconciler.gate.is_join_pending = false;
-        // The first box of a new mesh needs no synced peer.
-        (state.reconciler.gate).add_synced_peers(&BTreeSet::new(), &state.records, Instant::now());
+        is_at_join_address && self.lock_state().reconciler.gate().is_join_pending()
     }
 
     fn has_lost_links(&self) -> bool {
@@ -226,9 +234,10 @@ impl Mesh {
     async fn sync_with_copies(&self, address: SocketAddr, identification: Identification) {
         let peer = identification.id;
         let download_records = async {
-            sleep(LOSSY_SYNC_DELAY).await;
-            // A member with a better path is delivering them.
-            while self.lock_state().pull_queue.is_bulk() {
+            // While the list grows, a member with a better path is delivering it.
+            let mut member_count = 0;
+            while member_count < self.get_members().len() {
+                member_count = self.get_members().len();
                 sleep(LOSSY_SYNC_DELAY).await;
             }
             if self.lock_state().has_synced {
@@ -240,7 +249,7 @@ impl Mesh {
             loop {
                 let is_complete = self.log().download_all_from(peer).await.is_some()
                     && self
-                        .sync_with_peer(peer, RetryPolicy::REPEATED)
+                        .sync_with_peer(peer, SetKind::MemberRecords, RetryPolicy::REPEATED)
                         .await
                         .is_some();
                 if is_complete || !self.is_peer_running(&peer) {
@@ -287,7 +296,7 @@ impl Mesh {
             result?;
         }
         self.lock_state().reconcile(Message::Joined(peer));
-        self.lock_state().record_response(peer);
+        self.lock_state().reconcile(Message::Responded(peer));
         self.sample_members(peer, path_load).await;
         Some(())
     }
@@ -300,7 +309,7 @@ impl Mesh {
         copy_count: u8,
     ) -> Option<()> {
         let repetition = self.transport().repeat_packets(address, copy_count);
-        let fetch = |policy| self.fetch_small_revocations(peer, policy);
+        let fetch = |policy| self.pull_set(peer, SetKind::Revocations, Some(policy));
         if copy_count < MIN_PERSISTENT_COPY_COUNT {
             if let Ok(result) = timeout(MEASURED_COPY_TIMEOUT, fetch(RetryPolicy::REPEATED)).await {
                 return result;
@@ -322,7 +331,7 @@ impl Mesh {
     ) -> Identification {
         let mut delay = FIRST_REIDENTIFICATION_DELAY;
         sleep(delay).await;
-        while current.copy_count == 1 && !self.lock_state().reconciler.search.has_respondent() {
+        while current.copy_count == 1 && !self.lock_state().reconciler.has_respondent() {
             let Some(next) = self.run_identify_round(address, schedule).await else {
                 continue;
             };
@@ -396,7 +405,7 @@ fn select_ip(state: &mut State, listed_ip: IpAddr, peer: NodeId, observed_ip: Ip
     }
     if get_rank(observed_ip) > get_rank(listed_ip)
         || state.records.members().len() <= 2
-        || state.reconciler.search.has_only_one_peer
+        || state.reconciler.has_only_one_peer()
         || earlier_report.is_some_and(|(other, ip)| other != peer && ip == observed_ip)
     {
         return observed_ip;

@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use kvmesh_control::backoff::Backoff;
 use kvmesh_control::links::iter_successors;
-use kvmesh_control::reconcile::MAX_SMALL_MESH_MEMBER_COUNT;
 use kvmesh_core::identity::NodeId;
 use kvmesh_platform::timing::add_jitter;
+use kvmesh_records::SetKind;
 use rand::RngExt;
 use tokio::time::sleep;
 
 use super::calls::RetryPolicy;
+use super::exchange::DOWNLOAD_POLL_INTERVAL;
 use super::handle::Mesh;
-use super::sync::DOWNLOAD_POLL_INTERVAL;
+use super::join::MAX_SMALL_MESH_MEMBER_COUNT;
 use crate::transport::IdentifySchedule;
 
 /// A listed box can be replaced at its address, so the mesh as a whole asks again this often.
@@ -75,7 +76,8 @@ impl Mesh {
     pub(super) async fn wait_for_first_merge(&self) {
         let is_unsynced = || {
             let state = self.lock_state();
-            !state.has_synced && state.reconciler.gate.start_time.elapsed() < FIRST_MERGE_TIMEOUT
+            !state.has_synced
+                && state.reconciler.gate().start_time().elapsed() < FIRST_MERGE_TIMEOUT
         };
         if self.inner.own_join_addresses.lock().is_empty()
             || !self.log().read(|register| register.is_empty())
@@ -115,13 +117,13 @@ impl Mesh {
             let count = state.refusal_counts.entry(address).or_default();
             *count = MAX_REFUSAL_COUNT.min(count.saturating_add_signed(difference));
         };
-        self.lock_state().contact.periodic_packet_count += 1;
+        self.lock_state().periodic_packet_count += 1;
         let identify = self.transport().identify_on_schedule(address, SCHEDULE);
         let Some(peer) = identify.await.map(|identification| identification.id) else {
             add_refusals(-1);
             return None;
         };
-        self.lock_state().contact.periodic_packet_count += 1;
+        self.lock_state().periodic_packet_count += 1;
         // Over IPv6, a dual-stack `peer` would be told that address, and list it instead.
         if address.is_ipv6()
             && (self.get_member(&peer)).is_some_and(|member| member.address.is_ipv4())
@@ -133,12 +135,17 @@ impl Mesh {
         if peer == self.local_id() {
             self.inner.own_join_addresses.lock().insert(address);
         } else if self.get_member(&peer).is_none() && !is_excluded() {
-            if (self.exchange_revocations(peer, RetryPolicy::NORMAL).await).is_none() {
+            if (self
+                .sync_with_peer(peer, SetKind::Closures, RetryPolicy::NORMAL)
+                .await)
+                .is_none()
+            {
                 add_refusals((!is_excluded()).into());
                 return None;
             }
             self.request_join(peer, RetryPolicy::NORMAL).await?;
-            self.sync_with_peer(peer, RetryPolicy::NORMAL).await?;
+            self.sync_with_peer(peer, SetKind::MemberRecords, RetryPolicy::NORMAL)
+                .await?;
         }
         Some(peer)
     }

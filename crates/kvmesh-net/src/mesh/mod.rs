@@ -1,27 +1,24 @@
 //! Membership, and the signed records that every box stores.
 //!
-//! One replicated set carries the member list, the operator's records and the members' own. New
-//! records are pushed over a few links per box, and digest comparisons repair what pushes miss.
+//! The sync protocol replicates the revocations, the closures, the member list and the members' own
+//! records: a new record is pushed over a few links, and comparisons of digests repair what pushes miss.
 
 mod address_search;
 mod administration;
-mod anti_entropy;
 mod broadcast;
 mod calls;
 mod comparison;
 mod directory;
-mod download;
 mod driver;
+mod exchange;
 mod handle;
 mod join;
 mod join_schedule;
 mod merge;
 mod persistence;
-mod revocations;
 mod server;
 mod start;
 mod state;
-mod sync;
 mod template_wait;
 #[cfg(test)]
 mod tests;

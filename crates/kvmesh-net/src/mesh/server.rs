@@ -1,19 +1,20 @@
 //! Answers peers' requests.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use kvmesh_control::protocol::{
-    Announcement, CompareResponse, JoinResponse, ListResponse, MAX_CHUNK_BYTES, Request,
-    decode_message, encode_message,
+    JoinResponse, ListResponse, MAX_CHUNK_BYTES, MAX_RANGE_COUNT, Request, decode_message,
+    encode_message,
 };
 use kvmesh_control::reconcile::Message;
+use kvmesh_core::codec::encode;
 use kvmesh_core::identity::NodeId;
-use kvmesh_records::{Record, RecordId, RecordSet, Topic, is_in_buckets};
+use kvmesh_log::sync::{IdRange, Listing, Offer, encode_entry_page};
+use kvmesh_records::{RecordId, SetKind};
 use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
 
 use super::handle::Mesh;
+use super::state::State;
 use crate::transport::Datagram;
 
 /// With the longest labels, three membership records fit in one datagram.
@@ -30,64 +31,23 @@ impl Mesh {
             let Some(request) = decode_message(&payload) else {
                 continue;
             };
-            // A download can take minutes in a congested mesh, which a revocation cannot wait for.
-            if matches!(
-                request,
-                Request::Join { .. } | Request::List { .. } | Request::Pull { .. }
-            ) {
-                self.lock_state().reconcile(Message::Contact(peer));
-            }
-            if self.is_withheld(peer, &request) {
-                self.refuse_request(peer, &request);
-                continue;
-            }
-            // A box that has not caught up sends these requests, and would refuse a sync.
-            if !matches!(
-                request,
-                Request::ListRevocations { .. } | Request::QueryChanges { .. }
-            ) {
-                self.lock_state().sync_if_recovered(&peer);
-            }
             let response = self.handle_request(peer, request);
-            if let Some(responder) = responder {
+            if let Some((responder, response)) = responder.zip(response) {
                 responder.respond(&response);
             }
         }
     }
 
-    /// Until the gate is open to `peer`, it gets only revocations and this box's membership record.
-    fn is_withheld(&self, peer: NodeId, request: &Request) -> bool {
-        let state = self.lock_state();
-        let is_public = |record: &Arc<Record>| {
-            let key = record.header.key;
-            key.topic.is_revocation_topic()
-                || (key.topic, key.signer) == (Topic::Membership, state.local_id)
-        };
-        !state.may_serve_records(&peer)
-            && match request {
-                Request::Compare { .. } | Request::List { .. } => true,
-                Request::Pull { ids, .. } => {
-                    !(ids.iter().filter_map(|id| state.records.get_by_id(id))).all(is_public)
-                }
-                _ => false,
-            }
-    }
-
-    /// Sends no response, because `peer` would take a partial one for a complete sync. The
-    /// revocations that the sync would have exchanged travel in a comparison instead.
-    fn refuse_request(&self, peer: NodeId, request: &Request) {
-        let mut state = self.lock_state();
-        if let Request::Compare { is_selected, .. } = request {
-            state.link_table.set_selected_by_peer(peer, *is_selected);
+    /// A request that the gate refuses has no response, which `peer` would take for an empty set.
+    fn handle_request(&self, peer: NodeId, request: Request) -> Option<Vec<u8>> {
+        if !matches!(request, Request::Compare { .. }) {
+            self.lock_state().sync_if_recovered(&peer);
         }
-        if let Some(link) = state.link_table.links.get_mut(&peer) {
-            link.has_refused_request = true;
+        // A download can take minutes in a congested mesh, which a revocation cannot wait for.
+        if matches!(request, Request::Join { .. } | Request::Get { .. }) {
+            self.lock_state().reconcile(Message::Contact(peer));
         }
-        state.reconcile(Message::Contact(peer));
-    }
-
-    fn handle_request(&self, peer: NodeId, request: Request) -> Vec<u8> {
-        match request {
+        Some(match request {
             Request::Join { record } => {
                 let observed_address = self.transport().get_peer_address(&peer);
                 let records = self.sample_membership_records(peer);
@@ -99,83 +59,42 @@ impl Mesh {
             }
             Request::Push {
                 is_selected,
-                records,
-                announcements,
+                set,
+                offer,
             } => {
                 let mut state = self.lock_state();
                 state.record_link_use(peer, is_selected);
-                state.receive_records(peer, &records);
-                drop(state);
-                self.receive_announcements(peer, &announcements);
+                state.receive_offer(peer, set, offer);
                 encode_message(&())
             }
             Request::Unlink => {
-                self.lock_state()
-                    .link_table
-                    .set_selected_by_peer(peer, false);
+                (self.lock_state().link_table).set_selected_by_peer(peer, false);
                 encode_message(&())
             }
             Request::Compare {
                 is_selected,
-                digest,
-                log_summary,
+                last_set,
+                digests,
             } => {
-                self.log().handle_summary(peer, &log_summary);
-                let observed_address = self.transport().get_peer_address(&peer);
+                (self.lock_state().link_table).set_selected_by_peer(peer, is_selected);
+                encode_message(&self.answer_comparison(peer, last_set, &digests))
+            }
+            Request::List { set, ranges } => {
+                encode_message(&list_ranges(&mut self.lock_state(), &peer, set, &ranges)?)
+            }
+            Request::Get { ids, offset } => {
+                encode_message(&read_page(&mut self.lock_state(), &peer, &ids, offset)?)
+            }
+            Request::Confirm { set, ids } => {
                 let mut state = self.lock_state();
-                state.link_table.set_selected_by_peer(peer, is_selected);
-                let mut bucket_digests = Vec::new();
-                if digest != state.records.compute_digest() {
-                    bucket_digests.extend(state.records.bucket_digests().map(u64::to_le_bytes));
-                }
-                state.reconcile(if bucket_digests.is_empty() {
-                    Message::Acknowledged(peer)
-                } else {
-                    Message::Contact(peer)
-                });
-                drop(state);
-                self.offer_tree_if_nearby(peer);
-                encode_message(&CompareResponse {
-                    observed_address,
-                    bucket_digests,
-                    log_summary: self.log().create_summary(peer),
-                })
-            }
-            Request::List {
-                bucket_mask,
-                cursor,
-            } => {
-                let state = self.lock_state();
-                let records = (state.records.iter_after(cursor))
-                    .filter(|record| is_in_buckets(record.id, bucket_mask))
-                    .filter(|record| !state.broadcast.is_withheld(&record.id));
-                encode_message(&ListResponse::create_page(records))
-            }
-            Request::ListRevocations { digest, cursor } => {
-                encode_message(&self.lock_state().list_revocations(&peer, digest, cursor))
-            }
-            Request::QueryChanges {
-                log_summary,
-                digest,
-            } => encode_message(&self.answer_change_query(peer, digest, &log_summary)),
-            Request::Pull { ids, offset } => encode_message(&read_chunk(
-                &self.lock_state().records,
-                &ids,
-                offset as usize,
-            )),
-            Request::Confirm(announcement) => {
-                encode_message(&self.confirm_record(peer, announcement))
+                let is_saved =
+                    |id| state.records.get_by_id(id).is_some() && !state.unsaved_ids.contains(id);
+                let are_saved = ids.iter().all(is_saved);
+                state.receive_offer(peer, set, Offer::Ids(ids));
+                encode_message(&are_saved)
             }
             Request::Broadcast(request) => self.handle_broadcast_request(peer, request),
-        }
-    }
-
-    /// Downloads the announced record from `peer`. Returns whether it is on flash already.
-    pub(super) fn confirm_record(&self, peer: NodeId, announcement: Announcement) -> bool {
-        self.receive_urgent_announcements(peer, &[announcement]);
-        let state = self.lock_state();
-        state.records.get_by_id(&announcement.id).is_some()
-            && !state.unsaved_ids.contains(&announcement.id)
+        })
     }
 
     /// Returns the records of this box and of a few members other than `joining_peer`. Boxes that
@@ -205,12 +124,45 @@ impl Mesh {
     }
 }
 
-fn read_chunk(records: &RecordSet, ids: &[RecordId], mut offset: usize) -> Bytes {
-    let mut chunk = Vec::new();
-    for record in ids.iter().filter_map(|id| records.get_by_id(id)) {
-        let remaining = record.encoded.get(offset..).unwrap_or_default();
-        offset = offset.saturating_sub(record.encoded.len());
-        chunk.extend_from_slice(&remaining[..remaining.len().min(MAX_CHUNK_BYTES - chunk.len())]);
+fn list_ranges(
+    state: &mut State,
+    peer: &NodeId,
+    set: SetKind,
+    ranges: &[IdRange],
+) -> Option<ListResponse> {
+    (set.is_revoking() || state.admit_exchange(peer)).then_some(())?;
+    let list_ids = |ids| {
+        let mut ids = state.records.list_ids(set, ids);
+        ids.retain(|id| set != SetKind::MemberRecords || !state.broadcast.is_withheld(id));
+        ids
+    };
+    let mut size_bytes = 0;
+    let mut listings: Vec<_> = (ranges.iter().take(MAX_RANGE_COUNT))
+        .map(|range| Listing::create(&list_ids, *range))
+        .take_while(|listing| {
+            size_bytes += encode(listing).len();
+            size_bytes + size_of::<RecordId>() <= MAX_CHUNK_BYTES
+        })
+        .collect();
+    // A joining box with a revocation and no other member would take itself for the last box of its mesh.
+    if let Some(Listing::Ids(ids)) = listings.first_mut().filter(|_| set.is_revoking())
+        && let Some(record) = state.records.get_membership_record(state.local_id)
+    {
+        ids.insert(0, record.id);
     }
-    chunk.into()
+    Some(ListResponse(listings))
+}
+
+/// Until the gate is open to `peer`, it gets only revocations, closures and this box's membership record.
+fn read_page(state: &mut State, peer: &NodeId, ids: &[RecordId], offset: u32) -> Option<Bytes> {
+    let mut records = ids.iter().filter_map(|id| state.records.get_by_id(id));
+    let is_public = records.all(|record| {
+        let (set, signer) = (record.header.key.topic.get_set(), record.header.key.signer);
+        set.is_revoking() || (set, signer) == (SetKind::Members, state.local_id)
+    });
+    (is_public || state.admit_exchange(peer)).then_some(())?;
+    let records = ids
+        .iter()
+        .map(|id| Some(&state.records.get_by_id(id)?.encoded));
+    Some(encode_entry_page(records, offset as usize))
 }

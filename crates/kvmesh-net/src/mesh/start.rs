@@ -23,7 +23,7 @@ impl Mesh {
         let mut state = State::new(&config, &records, platform.fork_rng());
         // A segment whose sync failed before a kill is readable, but no later sync makes it durable.
         // So this box confirms no loaded record before it has written it again.
-        state.unsaved_ids = (state.records.iter_revocations(None))
+        state.unsaved_ids = (state.records.iter_revocations())
             .map(|record| record.id)
             .collect();
         state.save_deadline = (!state.unsaved_ids.is_empty()).then(Instant::now);
@@ -55,7 +55,6 @@ impl Mesh {
             own_join_addresses: Mutex::default(),
             state,
             storage: storage.into(),
-            sync_lock: tokio::sync::Mutex::default(),
         };
         let mesh = Self {
             inner: Arc::new(inner),
@@ -81,8 +80,6 @@ impl Mesh {
         for &address in &mesh.inner.join_addresses {
             platform.spawn(mesh.clone().watch_join_address(address));
         }
-        platform.spawn(mesh.clone().compare_with_neighbors());
-        platform.spawn(mesh.clone().compare_with_successors());
         platform.spawn(mesh.clone().search_after_address_changes());
         let currency_driver = CurrencyDriver {
             log: mesh.log().clone(),

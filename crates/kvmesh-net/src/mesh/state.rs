@@ -6,17 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kvmesh_control::contact::Contact;
 use kvmesh_control::links::{Link, LinkTable};
-use kvmesh_control::pull::{EXPEDITED_LIMIT, PullQueue};
-use kvmesh_control::reconcile::{Message, Reconciler, ReconcilerInput};
+use kvmesh_control::reconcile::{ChannelState, Message, Reconciler, ReconcilerInput};
+use kvmesh_control::record_sync::RecordSync;
+use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::{NodeId, PublicKey};
+use kvmesh_log::sync::Offer;
 use kvmesh_platform::rate_limiter::RateLimiter;
 use kvmesh_platform::timing::{add_jitter, advance_deadline};
 use kvmesh_records::{
     Admission, Content, Credentials, InsertError, MemberRecord, MeshError, OwnRecords, Record,
-    RecordId, RecordKey, RecordSet, Topic, Urgency,
+    RecordId, RecordKey, RecordSet, SetKind, Topic, Urgency,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -34,6 +35,12 @@ const MEMBER_RECORD_SAVE_DELAY: Duration = Duration::from_secs(300);
 const LINK_SELECTION_DELAY: Duration = Duration::from_secs(5);
 /// Records that wait for the record that authorizes them.
 const MAX_DEFERRED_RECORD_COUNT: usize = 32;
+/// In pages. An occasional large record, such as a trending text, spreads fast, and a stream of
+/// them cannot saturate slow links.
+const EXPEDITED_LIMIT: BudgetLimit = BudgetLimit {
+    burst: 12.0,
+    refill_per_s: 0.05,
+};
 
 #[derive(Clone)]
 pub struct MeshConfig {
@@ -58,10 +65,10 @@ pub struct State {
     pub local_id: NodeId,
     pub records: RecordSet,
     pub link_table: LinkTable,
-    pub pull_queue: PullQueue,
+    pub sync: RecordSync,
     /// Links are selected once the join has measured some members.
     pub is_joining: bool,
-    /// Whether this process has completed a sync with any peer.
+    /// Whether this process has had all members of some peer.
     pub has_synced: bool,
     /// Whether a join of this process had to repeat its packets.
     pub has_lossy_join_path: bool,
@@ -72,10 +79,10 @@ pub struct State {
     pub save_deadline: Option<Instant>,
     pub selection_deadline: Option<Instant>,
     pub reconciler: Reconciler,
-    pub contact: Contact,
+    /// At the last periodic comparison.
+    pub compared_member_digest: u64,
+    pub periodic_packet_count: u64,
     pub currency: CurrencyMonitor,
-    /// When the last four chunks of urgent downloads arrived, oldest first.
-    pub urgent_chunk_times: [Option<Instant>; 4],
     pub expedited_limiter: RateLimiter,
     /// Wakes the task that acts on the deadlines.
     pub driver_wakeup: Arc<Notify>,
@@ -117,9 +124,10 @@ impl State {
                 &mut rng,
             ),
             local_id,
+            sync: RecordSync::new(&records, &mut rng),
+            compared_member_digest: 0,
             records,
             link_table: LinkTable::default(),
-            pull_queue: PullQueue::default(),
             is_joining: false,
             has_synced: false,
             has_lossy_join_path: false,
@@ -128,9 +136,8 @@ impl State {
             unimported_records: BTreeMap::new(),
             save_deadline: None,
             selection_deadline: None,
-            contact: Contact::new(Instant::now()),
+            periodic_packet_count: 0,
             currency,
-            urgent_chunk_times: Default::default(),
             expedited_limiter: RateLimiter::new(EXPEDITED_LIMIT),
             driver_wakeup: Arc::default(),
             subscribers: Vec::new(),
@@ -165,7 +172,7 @@ impl State {
             if may_withhold {
                 self.broadcast.withhold_new_record(&record, &self.records);
             }
-            self.insert(&record, &[])?;
+            self.insert(&record, None)?;
         }
         self.own_records.register_publication(record);
         Ok(())
@@ -175,28 +182,44 @@ impl State {
         self.records.get_by_id(id).is_none() && !self.admission.is_excess_membership(id)
     }
 
-    /// Accepts the concatenated `encoded` records from `peer`.
-    pub fn receive_records(&mut self, peer: NodeId, encoded: &[u8]) {
+    /// Inserts the records in `offer`, or schedules their download.
+    pub fn receive_offer(&mut self, peer: NodeId, set: SetKind, offer: Offer<RecordId>) {
+        match offer {
+            Offer::Entries(encodings) => _ = self.receive_records(peer, &encodings.concat()),
+            Offer::Ids(ids) => {
+                let missing_ids =
+                    BTreeSet::from_iter(ids.iter().filter(|id| self.needs_record(id)));
+                let machine = self.sync.get_machine(set);
+                machine.handle_offer(peer, &ids, |id| missing_ids.contains(id));
+                self.driver_wakeup.notify_one();
+            }
+        }
+    }
+
+    /// Accepts the concatenated `encoded` records from `peer`. Returns the IDs of the valid ones.
+    pub fn receive_records(&mut self, peer: NodeId, encoded: &[u8]) -> Vec<RecordId> {
         let operator = self.own_records.credentials.operator;
+        let mut ids = Vec::new();
         // An invalid record ends the batch, which bounds the cost of verifying it.
         for record in Record::verify_all(&operator, encoded).map_while(Result::ok) {
-            let mut holders = self.pull_queue.complete(&record.id);
-            holders.push(peer);
-            self.link_table.cancel_push(&peer, &record.id);
+            ids.push(record.id);
             if record.header.key.signer != self.local_id
                 && !self.admission.admit_record(&record, &self.records)
             {
                 self.admission.refused_peer = Some(peer);
-                continue;
+            } else {
+                match self.insert(&record, Some(peer)) {
+                    Ok(()) => self.republish_own_record(&record),
+                    Err(InsertError::Outdated | InsertError::QuotaExceeded) => {}
+                    Err(InsertError::Unauthorized) => self.defer_record(record.clone()),
+                }
             }
-            match self.insert(&record, &holders) {
-                Ok(()) => self.republish_own_record(&record),
-                Err(InsertError::Outdated | InsertError::QuotaExceeded) => {}
-                Err(InsertError::Unauthorized) => self.defer_record(record),
-            }
+            let machine = self.sync.get_machine(record.header.key.topic.get_set());
+            machine.handle_offer(peer, &[record.id], |_| false);
+            machine.cancel_fetches(&[record.id]);
         }
         for record in std::mem::take(&mut self.deferred_records) {
-            if self.insert(&record, &[]) == Err(InsertError::Unauthorized) {
+            if self.insert(&record, None) == Err(InsertError::Unauthorized) {
                 self.deferred_records.push_back(record);
             }
         }
@@ -205,6 +228,7 @@ impl State {
         {
             tracing::warn!(%error, "cannot publish the former certificate of this box");
         }
+        ids
     }
 
     fn defer_record(&mut self, record: Arc<Record>) {
@@ -225,14 +249,19 @@ impl State {
         }
     }
 
-    /// Stores `record`, and schedules its save and its push to all links but `holders`.
-    pub fn insert(&mut self, record: &Arc<Record>, holders: &[NodeId]) -> Result<(), InsertError> {
+    /// Stores `record`, and schedules its save and its push to all links but that to `source`.
+    pub fn insert(
+        &mut self,
+        record: &Arc<Record>,
+        source: Option<NodeId>,
+    ) -> Result<(), InsertError> {
         let zone = self.own_records.credentials.zone();
         if matches!(&record.content, Content::Membership(member) if member.zone != zone) {
             return Err(InsertError::Outdated);
         }
         let removed_records = self.records.insert(record)?;
         let now = Instant::now();
+        self.sync.update_digests(&self.records, now);
         self.unsaved_ids.insert(record.id);
         let save_delay = match record.header.key.topic {
             Topic::Membership => MEMBERSHIP_SAVE_DELAY,
@@ -242,9 +271,6 @@ impl State {
         advance_deadline(&mut self.save_deadline, now + save_delay);
         for removed in &removed_records {
             self.unsaved_ids.remove(&removed.id);
-            for link in self.link_table.links.values_mut() {
-                link.pending_ids.remove(&removed.id);
-            }
             match &removed.content {
                 _ if removed.header.key == record.header.key => {}
                 Content::Membership(member) => self.remove_peer(member.id),
@@ -258,16 +284,7 @@ impl State {
             }
         }
         if let Some(urgency) = (self.broadcast).register_record(record, &removed_records) {
-            let (is_update, member_count) =
-                (!removed_records.is_empty(), self.records.members().len());
-            self.link_table.schedule_push(
-                record,
-                urgency,
-                holders,
-                is_update,
-                member_count,
-                &mut self.rng,
-            );
+            self.schedule_push(record, urgency, source, !removed_records.is_empty());
         }
         self.driver_wakeup.notify_one();
         match &record.content {
@@ -304,6 +321,19 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    /// `is_update` means that `record` has replaced one.
+    pub fn schedule_push(
+        &mut self,
+        record: &Record,
+        urgency: Urgency,
+        source: Option<NodeId>,
+        is_update: bool,
+    ) {
+        let (links, member_count) = (&self.link_table, self.records.members().len());
+        let now = Instant::now();
+        (self.sync).schedule_push(record, urgency, source, is_update, links, member_count, now);
     }
 
     /// Requests to the old address of `member` may have failed, and must not wait for their retry.
@@ -357,6 +387,13 @@ impl State {
         }
     }
 
+    pub fn sync_all_links(&mut self) {
+        for link in self.link_table.links.values_mut() {
+            link.sync_deadline = Some(Instant::now());
+        }
+        self.driver_wakeup.notify_one();
+    }
+
     /// Notes a push of `peer`, which tells whether it has selected this box as a link.
     pub fn record_link_use(&mut self, peer: NodeId, is_selected: bool) {
         if !self.link_table.set_selected_by_peer(peer, is_selected) {
@@ -402,28 +439,52 @@ impl State {
     }
 
     pub fn reconcile(&mut self, message: Message) {
-        let (reconciler, mut context) = self.split_reconciler();
-        reconciler.handle_message(message, &mut context);
+        self.handle_message(message);
         self.driver_wakeup.notify_one();
     }
 
-    /// The driver adds what it knows to the context before a timeout.
+    /// Like [`Self::reconcile`], for the driver itself.
+    pub fn handle_message(&mut self, message: Message) {
+        self.has_synced |= matches!(message, Message::HasMembers(_));
+        let (reconciler, mut input) = self.split_reconciler();
+        reconciler.handle_message(message, &mut input);
+    }
+
+    /// The driver adds what it knows to the input before a timeout.
     pub fn split_reconciler(&mut self) -> (&mut Reconciler, ReconcilerInput<'_>) {
-        let context = ReconcilerInput {
+        let input = ReconcilerInput {
             now: Instant::now(),
             local_id: self.local_id,
             records: &self.records,
-            peers: &self.link_table.peers,
-            neighbors: self.link_table.nearby_peers(),
+            links: &self.link_table,
+            channel: ChannelState::default(),
+            get_loss_timeout: &|_| Duration::ZERO,
+            change_digest: self.records.revocation_digest(),
+            is_joining: self.is_joining,
+            is_catching_up: self.is_catching_up(),
+            is_pulling_revocations: self.sync.is_pulling(SetKind::Revocations)
+                || self.sync.is_pulling(SetKind::Closures),
+            has_synced: self.has_synced,
             rng: &mut self.rng,
-            is_congested: false,
-            is_catching_up: self.is_joining,
         };
-        (&mut self.reconciler, context)
+        (&mut self.reconciler, input)
+    }
+
+    pub fn is_catching_up(&self) -> bool {
+        self.is_joining || self.sync.is_listing()
     }
 
     /// Whether `peer` gets records other than revocations.
     pub fn may_serve_records(&self, peer: &NodeId) -> bool {
-        self.reconciler.gate.is_open_to(peer, &self.records)
+        self.reconciler.gate().is_open_to(peer, &self.records)
+    }
+
+    /// Like [`Self::may_serve_records`]. After a refusal, the link to `peer` syncs once the gate opens.
+    pub fn admit_exchange(&mut self, peer: &NodeId) -> bool {
+        let is_admitted = self.may_serve_records(peer);
+        if let Some(link) = self.link_table.links.get_mut(peer) {
+            link.has_withheld_records |= !is_admitted;
+        }
+        is_admitted
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kvmesh_control::contact::ISOLATION_TIMEOUT;
+use kvmesh_control::reconcile::ISOLATION_TIMEOUT;
 use kvmesh_control::retry_factor;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::{PathEstimate, Position};

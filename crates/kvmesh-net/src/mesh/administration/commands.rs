@@ -1,6 +1,5 @@
 //! Answers the requests of the operator's commands.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -8,7 +7,7 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_log::quorum::{ActiveSets, Goal, MAX_SET_SIZE, MIN_COPY_COUNT, NoQuorum, QuorumSet};
 use kvmesh_log::templates::EditBase;
 use kvmesh_log::{Change, EntryId, SetPhase};
-use kvmesh_records::{InsertError, Record};
+use kvmesh_records::{InsertError, Record, RecordKey, SetKind};
 use tokio::time::{Instant, timeout};
 
 use crate::log::{PeerState, QUORUM_TIMEOUT, QuorumOptions};
@@ -153,7 +152,7 @@ impl Mesh {
             ..QuorumOptions::new(goal, timeout.saturating_sub(start_time.elapsed()))
         };
         let read_peer = |peer| async move {
-            self.sync_revocations(peer).await?;
+            self.read_revocations(peer).await?;
             self.log().merge_with(peer).await
         };
         let result = self.log().reach_quorum(options, read_peer).await;
@@ -176,7 +175,7 @@ impl Mesh {
         let sync_with = |peer| async move {
             if peer != self.local_id()
                 && self
-                    .sync_with_peer(peer, RetryPolicy::QUORUM)
+                    .sync_with_peer(peer, SetKind::Members, RetryPolicy::QUORUM)
                     .await
                     .is_none()
             {
@@ -190,11 +189,25 @@ impl Mesh {
         self.log().reach_quorum(options, sync_with).await.map(drop)
     }
 
-    async fn sync_revocations(&self, peer: NodeId) -> Option<()> {
+    async fn read_revocations(&self, peer: NodeId) -> Option<()> {
         if peer == self.local_id() {
             return Some(());
         }
-        self.exchange_revocations(peer, RetryPolicy::QUORUM).await
+        (self.sync_with_peer(peer, SetKind::Closures, RetryPolicy::QUORUM)).await
+    }
+
+    /// Resolves once this box and `peer` both have the revocations and closures of either.
+    async fn sync_revocations(&self, peer: NodeId) -> Option<()> {
+        self.read_revocations(peer).await?;
+        let keys: Vec<_> = {
+            let state = self.lock_state();
+            if peer == self.local_id() || state.reconciler.has_acknowledged(&peer) {
+                return Some(());
+            }
+            let records = state.records.iter_revocations();
+            records.map(|record| record.header.key).collect()
+        };
+        self.wait_until_saved(peer, &keys).await
     }
 
     async fn confirm_change(
@@ -250,7 +263,7 @@ impl Mesh {
         result.map(drop).map_err(create_error)
     }
 
-    fn insert_operator_records(&self, encoded: &[u8]) -> Result<Vec<Arc<Record>>, ChangeError> {
+    fn insert_operator_records(&self, encoded: &[u8]) -> Result<Vec<RecordKey>, ChangeError> {
         let records: Result<Vec<_>, _> =
             Record::verify_all(&self.operator_key(), encoded).collect();
         let records = records.map_err(ChangeError::create_refusal)?;
@@ -261,12 +274,12 @@ impl Mesh {
             ));
         }
         for record in &records {
-            match self.lock_state().insert(record, &[]) {
+            match self.lock_state().insert(record, None) {
                 Ok(()) | Err(InsertError::Outdated) => {}
                 Err(error) => return Err(ChangeError::create_failure(error)),
             }
         }
-        Ok(records)
+        Ok(records.iter().map(|record| record.header.key).collect())
     }
 
     async fn append_entries(&self, change: &Change) -> Result<(), ChangeError> {

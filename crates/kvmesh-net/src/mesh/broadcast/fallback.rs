@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_control::record_sync::create_push_timing;
 use kvmesh_core::identity::NodeId;
-use kvmesh_platform::timing::add_jitter;
-use kvmesh_records::RecordId;
+use kvmesh_records::{RecordId, SetKind};
+use tokio::time::Instant;
 
 use super::tree::RelayedBatch;
 use crate::mesh::handle::Mesh;
@@ -24,15 +25,12 @@ pub fn compute_transit_time(chunk_count: usize) -> Duration {
 
 impl State {
     fn queue_urgent_pushes(&mut self, ids: &[RecordId], holders: &BTreeSet<NodeId>) {
-        let peers: BTreeSet<_> = self.link_table.links.keys().copied().collect();
-        for peer in peers.difference(holders) {
-            if self.link_table.is_nearby(peer) {
-                let delay = add_jitter(URGENT_FALLBACK_DELAY, &mut self.rng);
-                for id in ids.iter().filter(|id| self.records.get_by_id(id).is_some()) {
-                    self.link_table.queue_push(peer, *id, delay);
-                }
-            }
-        }
+        let mut links = self.link_table.list_working_links(false);
+        links.retain(|link| link.is_nearby && !holders.contains(&link.peer));
+        let timing = create_push_timing(URGENT_FALLBACK_DELAY);
+        let (member_count, now) = (self.records.members().len(), Instant::now().into_std());
+        let machine = self.sync.get_machine(SetKind::MemberRecords);
+        machine.schedule_pushes(ids, &links, member_count, timing, now);
         self.driver_wakeup.notify_one();
     }
 }

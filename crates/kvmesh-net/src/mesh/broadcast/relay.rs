@@ -154,9 +154,10 @@ impl Mesh {
         if result.is_some() && needs_response {
             batch.holders.lock().insert(peer);
             let mut state = self.lock_state();
-            for id in &batch.record_ids {
-                state.link_table.cancel_push(&peer, id);
-            }
+            let machine = state
+                .sync
+                .get_machine(kvmesh_records::SetKind::MemberRecords);
+            machine.handle_offer(peer, &batch.record_ids, |_| false);
         }
         if result.is_none() && !is_leaf && self.lock_state().get_tree(epoch).is_some() {
             self.report_broken_tree(batch.content.source, epoch).await;

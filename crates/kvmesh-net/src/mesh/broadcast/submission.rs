@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kvmesh_control::backoff::Backoff;
-use kvmesh_control::links::MIN_GOSSIP_MEMBER_COUNT;
+use kvmesh_control::links::LARGE_MESH_MEMBER_COUNT;
 use kvmesh_control::protocol::{BroadcastRequest, MAX_ANNOUNCEMENT_BYTES, Submission};
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::{MemberTopic, RecordKey, Topic, Urgency};
@@ -24,7 +24,7 @@ impl State {
     /// Removes the entries of records that were replaced, refused or not delivered.
     pub(super) fn prune_withheld_records(&mut self) {
         (self.broadcast.withheld_records.entries)
-            .retain(|id, _| self.records.get_by_id(id).is_some() || self.pull_queue.contains(id));
+            .retain(|id, _| self.records.get_by_id(id).is_some() || self.sync.is_announced(id));
     }
 
     /// Pushes the records whose deadlines satisfy `is_released` over all links.
@@ -36,14 +36,7 @@ impl State {
             .filter_map(|(id, _)| self.records.get_by_id(&id).cloned())
             .collect();
         for record in records {
-            (self.link_table).schedule_push(
-                &record,
-                record.header.urgency,
-                &[],
-                false,
-                self.records.members().len(),
-                &mut self.rng,
-            );
+            self.schedule_push(&record, record.header.urgency, None, false);
             self.driver_wakeup.notify_one();
         }
     }
@@ -121,8 +114,8 @@ impl Mesh {
     /// Whether records that originate here may wait for a batch.
     pub(in crate::mesh) fn may_withhold_records(&self) -> bool {
         let state = self.lock_state();
-        state.records.members().len() >= MIN_GOSSIP_MEMBER_COUNT
-            && state.reconciler.gate.is_open()
+        state.records.members().len() >= LARGE_MESH_MEMBER_COUNT
+            && state.reconciler.gate().is_open()
             && (state.broadcast.batcher_failure_time)
                 .is_none_or(|time| time.elapsed() > BATCHER_RETRY_INTERVAL)
     }
