@@ -9,7 +9,6 @@ use kvmesh_records::{
 use rand::SeedableRng;
 
 use super::*;
-use crate::peers::PeerTable;
 
 const MEMBER_COUNT: u8 = 20;
 
@@ -21,7 +20,8 @@ fn get_id(index: u8) -> NodeId {
 struct TestBox {
     reconciler: Reconciler,
     records: RecordSet,
-    neighbors: Vec<NodeId>,
+    links: LinkTable,
+    is_pulling_revocations: bool,
     rng: StdRng,
     now: Instant,
 }
@@ -62,37 +62,44 @@ impl TestBox {
         Self {
             reconciler,
             records,
-            neighbors: Vec::new(),
+            links: LinkTable::default(),
+            is_pulling_revocations: false,
             rng,
             now,
         }
     }
 
-    /// Handles `message`, or else the next timeout. Returns the transmits.
-    fn run_step(&mut self, message: Option<Message>) -> Vec<Transmit> {
+    /// Handles `message`, or else the next timeout. Returns the comparisons that are not periodic.
+    fn run_step(&mut self, message: Option<Message>) -> Vec<Action> {
         if message.is_none() {
-            self.now = self.now.max(self.reconciler.poll_timeout().unwrap());
+            self.now = self.now.max(self.reconciler.poll_timeout());
         }
         let context = &mut ReconcilerInput {
             now: self.now,
             local_id: get_id(0),
             records: &self.records,
-            peers: &PeerTable::default(),
-            neighbors: &self.neighbors,
+            links: &self.links,
             rng: &mut self.rng,
-            is_congested: false,
+            channel: ChannelState::default(),
+            get_loss_timeout: &|_| Duration::ZERO,
+            change_digest: 0,
+            is_joining: false,
             is_catching_up: false,
+            is_pulling_revocations: self.is_pulling_revocations,
+            has_synced: true,
         };
         match message {
             Some(message) => self.reconciler.handle_message(message, context),
             None => self.reconciler.handle_timeout(context),
         }
-        std::iter::from_fn(|| self.reconciler.poll_transmit()).collect()
+        std::iter::from_fn(|| self.reconciler.poll_action())
+            .filter(|action| matches!(action, Action::Compare(_, Purpose::Revocations)))
+            .collect()
     }
 
     fn open_gate(&mut self) {
         for index in [1, 2] {
-            self.run_step(Some(Message::Synced(get_id(index))));
+            self.run_step(Some(Message::HasMembers(get_id(index))));
         }
         assert_eq!(self.run_step(None), []);
         assert!(self.reconciler.gate.is_open());
@@ -105,7 +112,7 @@ fn contact_causes_a_comparison_until_the_peer_acknowledges_the_current_revocatio
     test_box.open_gate();
     let (contact, comparison) = (
         Some(Message::Contact(peer)),
-        [Transmit::CompareRevocations(peer)],
+        [Action::Compare(peer, Purpose::Revocations)],
     );
     assert_eq!(test_box.run_step(contact), comparison);
     assert_eq!(test_box.run_step(contact), []);
@@ -133,7 +140,7 @@ fn one_synced_peer_opens_the_gate_to_every_member_but_itself() {
         (test_box.reconciler.gate).is_open_to(&get_id(index), &test_box.records)
     };
     test_box.run_step(None);
-    test_box.run_step(Some(Message::Downloaded(get_id(1))));
+    test_box.run_step(Some(Message::HasRevocations(get_id(1))));
     assert!(!is_open_to(&test_box, 2), "the round has not ended");
     test_box.run_step(None);
     assert!(is_open_to(&test_box, 2) && !is_open_to(&test_box, 1));
@@ -145,13 +152,13 @@ fn unanswered_dissemination_asks_every_member_and_ends() {
     test_box.open_gate();
     test_box.run_step(Some(Message::NewRevocation));
     let (start_time, mut transmits) = (test_box.now, Vec::new());
-    while test_box.reconciler.poll_timeout().is_some() {
+    while test_box.reconciler.is_disseminating() {
         transmits.extend(test_box.run_step(None));
-        assert!(test_box.now - start_time < 2 * SAMPLING_DURATION);
+        assert!(test_box.now - start_time < 2 * SWEEP_DURATION);
     }
     assert!(
         (1..MEMBER_COUNT)
-            .all(|index| transmits.contains(&Transmit::CompareRevocations(get_id(index))))
+            .all(|index| transmits.contains(&Action::Compare(get_id(index), Purpose::Revocations)))
     );
 }
 
@@ -159,7 +166,9 @@ fn unanswered_dissemination_asks_every_member_and_ends() {
 fn recoveries_cause_sampled_comparisons_until_a_new_revocation_arrives() {
     let mut test_box = TestBox::new();
     test_box.open_gate();
-    test_box.neighbors = (1..MEMBER_COUNT).map(get_id).collect();
+    test_box
+        .links
+        .set_nearby_peers((1..MEMBER_COUNT).map(get_id).collect());
     let count_comparisons = |test_box: &mut TestBox| -> usize {
         let recover_peer = |_| {
             test_box.now += MIN_COMPARISON_INTERVAL;
@@ -180,10 +189,10 @@ fn closure_invalidates_acknowledgments_without_peer_sampling() {
     test_box.run_step(Some(Message::Acknowledged(peer)));
     assert_eq!(test_box.run_step(Some(Message::Contact(peer))), []);
     test_box.run_step(Some(Message::NewClosure));
-    assert_eq!(test_box.reconciler.poll_timeout(), None);
+    assert!(!test_box.reconciler.is_disseminating());
     assert_eq!(
         test_box.run_step(Some(Message::Contact(peer))),
-        [Transmit::CompareRevocations(peer)]
+        [Action::Compare(peer, Purpose::Revocations)]
     );
 }
 
@@ -191,21 +200,24 @@ fn closure_invalidates_acknowledgments_without_peer_sampling() {
 fn prolonged_download_does_not_keep_the_search_or_the_dissemination_from_any_member() {
     for is_dissemination in [false, true] {
         let mut test_box = TestBox::new();
-        test_box.neighbors = (1..4).map(get_id).collect();
+        test_box
+            .links
+            .set_nearby_peers((1..4).map(get_id).collect());
         if is_dissemination {
             test_box.open_gate();
             test_box.run_step(Some(Message::NewRevocation));
         }
-        test_box.reconciler.gate.download_count = 1;
+        test_box.is_pulling_revocations = true;
         let (deadline, mut transmits) = (test_box.now + Duration::from_secs(25), Vec::new());
         while test_box.now < deadline {
             transmits.extend(test_box.run_step(None));
             // Its response ends the walk over the successors.
             let members = test_box.records.get_member_list();
             let successor = crate::links::iter_successors(&members, get_id(0)).next();
-            test_box.run_step(Some(Message::Compared(successor.unwrap(), test_box.now)));
+            test_box.run_step(Some(Message::Responded(successor.unwrap())));
         }
-        let is_asked = |index| transmits.contains(&Transmit::CompareRevocations(get_id(index)));
+        let is_asked =
+            |index| transmits.contains(&Action::Compare(get_id(index), Purpose::Revocations));
         assert!((1..MEMBER_COUNT).all(is_asked));
     }
 }

@@ -5,16 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kvmesh_core::codec::encode;
+use kvmesh_control::protocol::{
+    CompareResponse, Digests, ListResponse, Request, decode_message, encode_message,
+};
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::NodeId;
-use kvmesh_log::sync::Summary;
+use kvmesh_log::sync::{Listing, MAX_CHUNK_BYTES, Offer};
 use kvmesh_net::mesh::{
     Credentials, MAX_BOXES_PER_OPEN_INVITATION, MAX_RECORD_BYTES, MemberTopic, Mesh, MeshConfig,
     Urgency,
 };
 use kvmesh_net::transport::{PeerDirectory, Service, Transport};
-use kvmesh_records::{Header, Record, RecordKey, Topic};
+use kvmesh_records::{Header, Record, RecordId, RecordKey, SetKind, Topic};
 use kvmesh_sim::{
     CountingAllocator, LinkConfig, LinkFault, get_heap_bytes, get_node_address, run_simulation,
 };
@@ -28,12 +30,6 @@ const VICTIM: usize = 1;
 const DISHONEST: usize = BOX_COUNT - 1;
 const SECOND: Duration = Duration::from_secs(1);
 const MAX_HEAP_BYTES: u64 = 1 << 20;
-
-// The records protocol's version and request codes.
-const VERSION: u8 = 1;
-const PUSH: u8 = 1;
-const COMPARE: u8 = 3;
-const LIST: u8 = 4;
 
 #[global_allocator]
 static ALLOCATOR: CountingAllocator = CountingAllocator;
@@ -104,25 +100,37 @@ fn start_bare_transport(cluster: &Cluster) -> Transport {
 /// answers every request slowly, lists more such records and reports a wrong address.
 async fn start_stalling_link(cluster: &Cluster, real_ids: Vec<[u8; 8]>) {
     let transport = start_bare_transport(cluster);
-    let announce = |ids: Vec<[u8; 8]>| -> Vec<_> {
-        ids.into_iter()
-            .map(|id| (id, MAX_RECORD_BYTES as u32))
-            .collect()
-    };
-    let announcements = announce((0..100).map(|index| [index; 8]).chain(real_ids).collect());
-    let push = encode(&(VERSION, PUSH, true, Bytes::new(), &announcements));
+    let ids: Vec<_> = (0..100)
+        .map(|index| [index; 8])
+        .chain(real_ids)
+        .map(RecordId)
+        .collect();
+    let push = encode_message(&Request::Push {
+        is_selected: true,
+        set: SetKind::MemberRecords,
+        offer: Offer::Ids(ids.clone()),
+    });
     let mut requests = transport.receive_datagrams(Service::Records);
     tokio::spawn(async move {
         while let Some(request) = requests.recv().await {
-            let response = match request.payload[1] {
-                COMPARE => encode(&(
-                    VERSION,
-                    Some(get_node_address(BOX_COUNT)),
-                    vec![[9u8; 8]; 128],
-                    Summary::default(),
+            let response = match decode_message(&request.payload) {
+                Some(Request::Compare { .. }) => encode_message(&CompareResponse {
+                    observed_address: Some(get_node_address(BOX_COUNT)),
+                    digests: Digests {
+                        records: vec![0, 0, 9, 9],
+                        ..Digests::default()
+                    },
+                    is_starting: false,
+                }),
+                Some(Request::List { .. }) => {
+                    encode_message(&ListResponse(vec![Listing::Ids(ids.clone())]))
+                }
+                // Each page is the start of a record of the largest size.
+                _ => encode_message(&Bytes::from(
+                    kvmesh_core::codec::encode(&Some(vec![0u8; MAX_RECORD_BYTES]))
+                        [..MAX_CHUNK_BYTES]
+                        .to_vec(),
                 )),
-                LIST => encode(&(VERSION, &announcements, None::<()>)),
-                _ => encode(&(VERSION, Bytes::new())),
             };
             tokio::spawn(async move {
                 sleep(SECOND).await;
@@ -149,7 +157,9 @@ async fn start_stalling_link(cluster: &Cluster, real_ids: Vec<[u8; 8]>) {
 fn request_flood_gets_few_responses() {
     run_with_bounded_heap(MAX_HEAP_BYTES, async |cluster| {
         // Its response has 1 KB.
-        let request = encode(&(VERSION, COMPARE, false, 0u64, Summary::default()));
+        let set = SetKind::Members;
+        let ranges = vec![Default::default(); 21];
+        let request = encode_message(&Request::List { set, ranges });
         let victim_id = cluster.get_id(VICTIM);
         for _ in 0..12 {
             let transport = start_bare_transport(cluster);

@@ -164,7 +164,7 @@ proptest! {
         let mut retained = Vec::new();
         for part in records.chunks(records.len().div_ceil(2)) {
             let set = RecordSet::from_stored(operator.public_key(), part);
-            retained.extend(set.iter_after(None).cloned());
+            retained.extend(set.records_by_key.values().cloned());
         }
         retained.shuffle(&mut rng);
         let merged = RecordSet::from_stored(operator.public_key(), &retained);

@@ -108,7 +108,7 @@ fn endless_listing_ends_and_does_not_delay_other_entries() {
     run_simulation(async {
         let cluster = start_cluster(1, 4).await;
         let answer_request = |request| {
-            let listing = Listing::Digests(Box::new([[1; 16]; 32]));
+            let listing = Listing::Digests(vec![kvmesh_log::EntryId([1; 16]); 32]);
             matches!(request, Request::List { .. }).then(|| {
                 encode(&ListResponse {
                     summary: Summary::default(),
