@@ -121,3 +121,75 @@ impl<const RUNS: usize> Input<RUNS> {
         values
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::Xoshiro256PlusPlus;
+    use rand::{RngExt, SeedableRng};
+
+    use super::*;
+    use crate::InstructionSet;
+    use crate::simd::{BYTE_BIAS, Encoding, Lanes, Line};
+
+    fn multiply_run<S: Simd>(
+        simd: S,
+        encoding: Encoding,
+        values: &Lanes,
+        quads: &[Line; 4],
+    ) -> ([i8; 16], [i32; 16]) {
+        let (mut input, mut sums) = (Input::<1>::ZERO, [[simd.splat(0.0)]]);
+        match encoding {
+            Encoding::Signed => input.set_probabilities(simd, [simd.abs(simd.load(values))]),
+            _ => input.set_values(simd, [simd.load(values)]),
+        }
+        simd.add_products(
+            &mut sums,
+            encoding,
+            |_, quad| simd.load_line(&quads[quad]),
+            [&input],
+            0,
+        );
+        (input.runs[0], bytemuck::cast(sums[0][0].to_lanes()))
+    }
+
+    /// Random models never come near the bounds that keep 16-bit sums from overflowing.
+    #[test]
+    fn products_are_exact_for_the_worst_weights() {
+        let rng = &mut Xoshiro256PlusPlus::seed_from_u64(1);
+        for round in 0..3000 {
+            let (density, spread) = (rng.random_range(0.05..1.0), [0.0, 0.02, 1.0][round % 3]);
+            let values: Lanes = std::array::from_fn(|_| {
+                let sign = if round % 2 == 0 || rng.random() {
+                    1.0
+                } else {
+                    -1.0
+                };
+                sign * f32::from(rng.random_bool(density)) * (1.0 + spread * rng.random::<f32>())
+            });
+            // Rows with the largest products of either sign, and random ones.
+            let weights: [[i8; 16]; 16] = std::array::from_fn(|row| {
+                values.map(|value| match row {
+                    0..4 => [-128, 127][(row ^ usize::from(row > 1 && value < 0.0)) % 2],
+                    _ => rng.random(),
+                })
+            });
+            for (encoding, bias) in [(Encoding::Biased, BYTE_BIAS), (Encoding::Signed, 0)] {
+                let quads = std::array::from_fn(|quad| {
+                    Line(std::array::from_fn(|byte| {
+                        weights[byte / 4][4 * quad + byte % 4] as u8 ^ bias
+                    }))
+                });
+                for instruction_set in InstructionSet::detect_all() {
+                    let (inputs, actual) = dispatch!(instruction_set, simd => multiply_run(simd, encoding, &values, &quads));
+                    let expected = weights.map(|row| {
+                        row.iter()
+                            .zip(inputs)
+                            .map(|(&w, x)| i32::from(w) * i32::from(x))
+                            .sum::<i32>()
+                    });
+                    assert_eq!(actual, expected, "{}, {inputs:?}", instruction_set.name());
+                }
+            }
+        }
+    }
+}
