@@ -25,7 +25,7 @@ const SEGMENT_SLICES: usize = 16;
 const GROUP_SLICES: usize = 4;
 /// Below every score that `cache::MAX_MAGNITUDE` allows.
 const MASKED_SCORE: f32 = -1e35;
-/// Smaller batches have a task per segment, so that all threads get work.
+/// Smaller batches have a task per segment, unless the threads can share the heads evenly.
 const MIN_UNSPLIT_TOKENS: usize = 48;
 
 pub type QueryGroup = Input<4>;
@@ -87,22 +87,22 @@ struct Task<'a> {
     partials: &'a mut [Lanes],
 }
 
-/// Adds a partial result to another. Each has the unnormalized output, and then a vector whose first
-/// lanes are the largest score and the denominator.
+/// Adds a partial result to another. Each has the unnormalized output, then a vector with the
+/// denominator in every lane, and then one with the largest score.
 #[inline(always)]
 fn merge_partial<S: Simd>(simd: S, target: &mut [Lanes], source: &[Lanes]) {
     let last = target.len() - 1;
-    let (old_max, new_max) = (simd.splat(target[last][0]), simd.splat(source[last][0]));
+    let (old_max, new_max) = (simd.load(&target[last]), simd.load(&source[last]));
     let max = old_max.max(new_max);
     let old_factor = compute_exp2(simd, FINE_EXP2, old_max - max);
     let new_factor = compute_exp2(simd, FINE_EXP2, new_max - max);
-    for (target, source) in target.iter_mut().zip(source) {
+    for (target, source) in target[..last].iter_mut().zip(source) {
         *target = (simd
             .load(source)
             .mul_add(new_factor, simd.load(target) * old_factor))
         .to_lanes();
     }
-    target[last][0] = max.to_lanes()[0];
+    target[last] = max.to_lanes();
 }
 
 impl Attention<'_> {
@@ -111,7 +111,7 @@ impl Attention<'_> {
     }
 
     fn count_partial_vectors(&self) -> usize {
-        self.shape.head_size / LANE_COUNT + 1
+        self.shape.head_size / LANE_COUNT + 2
     }
 
     fn count_heads_per_key(&self) -> usize {
@@ -127,7 +127,9 @@ impl Attention<'_> {
         output: &mut [Activations],
     ) {
         let Range { start, end } = self.positions;
-        let is_split = end - start < MIN_UNSPLIT_TOKENS && pool.thread_count() > 1;
+        let (key_head_count, thread_count) = (self.shape.key_head_count, pool.thread_count());
+        let is_split =
+            end - start < MIN_UNSPLIT_TOKENS && !key_head_count.is_multiple_of(thread_count);
         let token_vectors = self.count_heads_per_key() * self.count_partial_vectors();
         // For each slice: its tokens, their segments, and the number of segments per task.
         let slices = Vec::from_iter((start / SLICE_TOKENS..end.div_ceil(SLICE_TOKENS)).map(
@@ -140,7 +142,6 @@ impl Attention<'_> {
                 (positions, segments, task_count)
             },
         ));
-        let key_head_count = self.shape.key_head_count;
         let token_count: usize = slices
             .iter()
             .map(|(positions, _, task_count)| positions.len() * task_count)
@@ -165,7 +166,25 @@ impl Attention<'_> {
                 });
             }
         }
-        pool.for_each_item(&mut tasks, |_, task| self.run_task(simd, task));
+        // With few queries memory is the limit, and a thread prefetches across consecutive tasks.
+        let sequence_count = match end - start {
+            ..=MAX_TILE_TOKENS => thread_count * slices.len(),
+            _ => thread_count * 8,
+        };
+        let sequence_length = tasks.len().div_ceil(sequence_count);
+        pool.for_each_item(
+            &mut Vec::from_iter(tasks.chunks_mut(sequence_length)),
+            |_, tasks| {
+                let mut tasks = &mut **tasks;
+                for head in self.list_heads(&tasks[0], tasks[0].segments.start) {
+                    head.iter().for_each(|line| simd.prefetch(line));
+                }
+                let mut scratch = Scratch::new();
+                while let Some(task) = tasks.split_off_first_mut() {
+                    self.run_task(simd, task, tasks.first(), &mut scratch);
+                }
+            },
+        );
 
         let (mut tasks, mut output, mut merges) = (&tasks[..], output, Vec::new());
         let token_groups = self.shape.head_count * self.shape.head_size / (2 * LANE_COUNT);
@@ -176,8 +195,9 @@ impl Attention<'_> {
             let rows = output
                 .split_off_mut(..positions.len() * token_groups)
                 .expect("the output has all tokens");
-            let parts = rows.chunks_mut(4 * token_groups).enumerate();
-            merges.extend(parts.map(|(index, rows)| (slice_tasks, 4 * index, rows)));
+            let task_tokens = (end - start).div_ceil(2 * thread_count);
+            let parts = rows.chunks_mut(task_tokens * token_groups).enumerate();
+            merges.extend(parts.map(|(index, rows)| (slice_tasks, task_tokens * index, rows)));
         }
         pool.for_each_item(&mut merges, |_, (tasks, first_token, rows)| {
             for (token, row) in (*first_token..).zip(rows.chunks_mut(token_groups)) {
@@ -198,7 +218,7 @@ impl Attention<'_> {
         let (vector_count, heads_per_key) =
             (self.count_partial_vectors(), self.count_heads_per_key());
         let mut heads = row.chunks_mut(self.shape.head_size / (2 * LANE_COUNT));
-        let merged = &mut [[0.0; LANE_COUNT]; MAX_HEAD_SIZE / LANE_COUNT + 1][..vector_count];
+        let merged = &mut [[0.0; LANE_COUNT]; MAX_HEAD_SIZE / LANE_COUNT + 2][..vector_count];
         for tasks in tasks.chunks(tasks.len() / self.shape.key_head_count) {
             for (query, head) in
                 (token * heads_per_key..(token + 1) * heads_per_key).zip(&mut heads)
@@ -209,7 +229,7 @@ impl Attention<'_> {
                     merge_partial(simd, merged, &task.partials[vectors.clone()]);
                 }
                 let factor =
-                    simd.splat((1.0 / GROUP_CHANNELS as f32) / merged[vector_count - 1][1]);
+                    simd.splat((1.0 / GROUP_CHANNELS as f32) / merged[vector_count - 2][0]);
                 for (channels, [low, high]) in
                     merged.as_chunks().0.iter().zip(head.as_chunks_mut().0)
                 {
@@ -222,15 +242,42 @@ impl Attention<'_> {
         }
     }
 
-    fn run_task<S: Simd>(&self, simd: S, task: &mut Task) {
+    /// Returns the slices of `segment` that `task` attends to, in whole groups.
+    fn get_slices(&self, task: &Task, segment: usize) -> Range<usize> {
+        let first_slice = self.get_first_visible(task.positions.start) / SLICE_TOKENS;
+        let end = (task.positions.start / SLICE_TOKENS + 1).next_multiple_of(GROUP_SLICES);
+        (first_slice - first_slice % GROUP_SLICES).max(segment * SEGMENT_SLICES)
+            ..end.min((segment + 1) * SEGMENT_SLICES)
+    }
+
+    /// Returns the task's head in each of those slices that precedes its own, and then empty heads.
+    fn list_heads(&self, task: &Task, segment: usize) -> [&[Line]; SEGMENT_SLICES] {
+        let (mut heads, head_lines) = (
+            [&[][..]; SEGMENT_SLICES],
+            count_head_lines(self.shape.head_size),
+        );
+        let slices =
+            &self.slices[self.get_slices(task, segment).start..task.positions.start / SLICE_TOKENS];
+        for (head, slice) in heads
+            .iter_mut()
+            .zip(slices)
+            .take(self.get_slices(task, segment).len())
+        {
+            *head = &slice[task.key_head * head_lines..][..head_lines];
+        }
+        heads
+    }
+
+    fn run_task<S: Simd>(
+        &self,
+        simd: S,
+        task: &mut Task,
+        next_task: Option<&Task>,
+        scratch: &mut Scratch,
+    ) {
         let (head_size, heads_per_key) = (self.shape.head_size, self.count_heads_per_key());
         let (head_lines, group_count) = (count_head_lines(head_size), head_size / GROUP_CHANNELS);
-        let get_head =
-            |slice: usize| &self.slices[slice][task.key_head * head_lines..][..head_lines];
         let own_slice = task.positions.start / SLICE_TOKENS;
-        let first_slice = self.get_first_visible(task.positions.start) / SLICE_TOKENS;
-        let first_slice = first_slice - first_slice % GROUP_SLICES;
-
         let mut own_head = Vec::new();
         if task.segments.contains(&(own_slice / SEGMENT_SLICES)) {
             let index = own_slice - self.positions.start / SLICE_TOKENS;
@@ -253,24 +300,27 @@ impl Attention<'_> {
                 .take(heads_per_key);
             heads.map(move |groups| (groups, self.get_first_visible(position)..position + 1))
         }));
-        let (mut scratch, pass_count) = (Scratch::new(), query_count.div_ceil(S::TILE_TOKENS));
+        let pass_count = query_count.div_ceil(S::TILE_TOKENS);
         for segment in task.segments.clone() {
-            let start = first_slice.max(segment * SEGMENT_SLICES);
-            let end = (own_slice + 1)
-                .next_multiple_of(GROUP_SLICES)
-                .min((segment + 1) * SEGMENT_SLICES);
+            let (slices, mut heads) = (
+                self.get_slices(task, segment),
+                self.list_heads(task, segment),
+            );
             // The own slice also stands in for later ones, which are masked.
-            let mut heads = [&own_head[..]; SEGMENT_SLICES];
-            for slice in start..end.min(own_slice) {
-                heads[slice - start] = get_head(slice);
-            }
-            let segment_heads = Segment {
-                heads: &heads[..end - start],
-                first_position: start * SLICE_TOKENS,
+            heads[(own_slice - slices.start).min(slices.len())..].fill(&own_head);
+            let upcoming_heads = match next_task {
+                _ if segment + 1 < task.segments.end => self.list_heads(task, segment + 1),
+                Some(task) => self.list_heads(task, task.segments.start),
+                None => Default::default(),
             };
             for pass in 0..pass_count {
                 let part = get_part(query_count, pass_count, pass);
-                segment_heads.attend(simd, &queries[part.clone()], &mut scratch);
+                Segment {
+                    heads: &heads[..slices.len()],
+                    first_position: slices.start * SLICE_TOKENS,
+                    upcoming_heads: &upcoming_heads[get_part(SEGMENT_SLICES, pass_count, pass)],
+                }
+                .attend(simd, &queries[part.clone()], scratch);
                 let targets = task.partials[part.start * vector_count..part.end * vector_count]
                     .chunks_mut(vector_count);
                 vectorize!(simd, {
@@ -293,7 +343,7 @@ type Query<'a> = (&'a [QueryGroup], Range<usize>);
 #[repr(C, align(64))]
 struct Scratch {
     scores: [[Lanes; SEGMENT_SLICES]; MAX_TILE_TOKENS],
-    partials: [[Lanes; MAX_HEAD_SIZE / LANE_COUNT + 1]; MAX_TILE_TOKENS],
+    partials: [[Lanes; MAX_HEAD_SIZE / LANE_COUNT + 2]; MAX_TILE_TOKENS],
     probabilities: [[Input<GROUP_SLICES>; SEGMENT_SLICES / GROUP_SLICES]; MAX_TILE_TOKENS],
 }
 
@@ -311,6 +361,8 @@ impl Scratch {
 struct Segment<'a> {
     heads: &'a [&'a [Line]],
     first_position: usize,
+    /// Slices are far apart in memory, so the CPU's prefetcher does not find the next one.
+    upcoming_heads: &'a [&'a [Line]],
 }
 
 impl Segment<'_> {
@@ -337,7 +389,11 @@ impl Segment<'_> {
         scratch: &mut Scratch,
     ) {
         let (queries, zeros) = (&queries[..TOKENS], [[simd.splat(0.0); PANELS]; TOKENS]);
+        let mut upcoming_heads = &self.upcoming_heads[..self.upcoming_heads.len() / 2];
         for (index, heads) in self.heads.as_chunks::<PANELS>().0.iter().enumerate() {
+            if (index * PANELS).is_multiple_of(2) {
+                prefetch_next(simd, &mut upcoming_heads);
+            }
             let mut totals = zeros;
             for group in 0..queries[0].0.len() {
                 let mut keys = [get_group(heads[0], group); PANELS];
@@ -421,9 +477,9 @@ impl Segment<'_> {
                 probabilities.set_probabilities(simd, values);
             }
             let summary =
-                &mut scratch.partials[token][channels.len() * (GROUP_CHANNELS / LANE_COUNT)];
-            *summary = reduce_lanes!(sum, add).to_lanes();
-            summary[0] = max.to_lanes()[0];
+                &mut scratch.partials[token][channels.len() * (GROUP_CHANNELS / LANE_COUNT)..];
+            summary[0] = reduce_lanes!(sum, add).to_lanes();
+            summary[1] = max.to_lanes();
         }
     }
 
@@ -434,10 +490,12 @@ impl Segment<'_> {
         scratch: &mut Scratch,
     ) {
         let zeros = [[simd.splat(0.0); PANELS]; TOKENS];
+        let mut upcoming_heads = &self.upcoming_heads[self.upcoming_heads.len() / 2..];
         for pass in 0..self.heads[0].len() / GROUP_LINES * 4 / PANELS {
             let (first_panel, mut totals) = (pass * PANELS, zeros);
             let first_line = first_panel / 4 * GROUP_LINES + FIRST_VALUE_LINE + first_panel % 4 * 4;
             for (group, heads) in self.heads.as_chunks::<GROUP_SLICES>().0.iter().enumerate() {
+                prefetch_next(simd, &mut upcoming_heads);
                 let mut inputs = [&scratch.probabilities[0][group]; TOKENS];
                 for token in 0..TOKENS {
                     inputs[token] = &scratch.probabilities[token][group];
@@ -480,4 +538,11 @@ impl Segment<'_> {
 #[inline(always)]
 fn get_group(head: &[Line], group: usize) -> &[Line; GROUP_LINES] {
     &head.as_chunks().0[group]
+}
+
+#[inline(always)]
+fn prefetch_next<S: Simd>(simd: S, heads: &mut &[&[Line]]) {
+    for line in heads.split_off_first().copied().unwrap_or_default() {
+        simd.prefetch(line);
+    }
 }

@@ -20,6 +20,8 @@ const SPIN_DURATION: Duration = Duration::from_micros(200);
 /// A thread offers its CPU between tasks this often. The kernel then rarely preempts it within a
 /// task, which would stall the job for another process's whole time slice.
 const YIELD_INTERVAL: Duration = Duration::from_micros(200);
+/// After this time, a worker polls only if no other thread needs its CPU.
+const BUSY_DURATION: Duration = Duration::from_micros(10);
 const POLLS_PER_CLOCK_READ: usize = 32;
 
 struct Job<'a> {
@@ -36,7 +38,7 @@ struct Event {
 
 impl Event {
     /// `is_ready` must read with `SeqCst` what the notifying thread has written with `SeqCst`.
-    fn wait_until(&self, is_ready: impl Fn() -> bool) {
+    fn wait_until(&self, is_yielding: bool, is_ready: impl Fn() -> bool) {
         let mut start = None;
         loop {
             for _ in 0..POLLS_PER_CLOCK_READ {
@@ -47,6 +49,9 @@ impl Event {
             }
             if start.get_or_insert_with(Instant::now).elapsed() > SPIN_DURATION {
                 break;
+            }
+            if is_yielding && start.is_some_and(|start| start.elapsed() > BUSY_DURATION) {
+                thread::yield_now();
             }
         }
         let mut guard = self.mutex.lock();
@@ -104,7 +109,7 @@ impl Shared {
         let mut yield_time = Instant::now();
         while !self.is_stopped.load(SeqCst) {
             if !self.run_next_task() {
-                self.job_started.wait_until(|| {
+                self.job_started.wait_until(true, || {
                     self.unclaimed_count.0.load(SeqCst) > 0 || self.is_stopped.load(SeqCst)
                 });
             } else if yield_time.elapsed() > YIELD_INTERVAL {
@@ -158,7 +163,7 @@ impl Pool {
         shared.unclaimed_count.0.store(task_count, SeqCst);
         shared.job_started.notify_all();
         while shared.run_next_task() {}
-        (shared.job_finished).wait_until(|| shared.unfinished_count.0.load(SeqCst) == 0);
+        (shared.job_finished).wait_until(false, || shared.unfinished_count.0.load(SeqCst) == 0);
         if let Some(panic) = shared.panic.lock().take() {
             resume_unwind(panic);
         }

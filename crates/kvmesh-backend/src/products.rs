@@ -7,6 +7,11 @@ use crate::pool::{Pool, SharedSlice};
 use crate::rows::Gate;
 use crate::simd::{LANE_COUNT, Lanes, Line, MAX_TILE_TOKENS, Simd, Vector};
 
+/// How far a single pass prefetches ahead. More would reach into another thread's tiles.
+const PREFETCH_LINES: usize = 64;
+/// A thread gets several tasks only if each has this many groups, times tokens.
+const MIN_TASK_GROUPS: usize = 512;
+
 /// The operands that the matrices of one step share. `inputs` has one row per token.
 #[derive(Clone, Copy)]
 pub struct Operands<'a> {
@@ -31,8 +36,9 @@ impl Operands<'_> {
         run_task: impl Fn(Range<usize>) + Sync,
     ) {
         let thread_count = pool.thread_count();
-        let tasks_per_thread =
-            (self.token_count * group_count * tile_count / (512 * thread_count)).clamp(1, 8);
+        let tasks_per_thread = (self.token_count * group_count * tile_count
+            / (MIN_TASK_GROUPS * thread_count))
+            .clamp(1, 8);
         let task_count = match thread_count {
             1 => 1,
             _ => tile_count.min(thread_count * tasks_per_thread),
@@ -46,7 +52,7 @@ impl Operands<'_> {
         self.token_count.div_ceil(S::TILE_TOKENS)
     }
 
-    /// Multiplies a tile with the tokens of one pass, and prefetches that pass's share of the next.
+    /// Multiplies a tile with the tokens of one pass, and prefetches that pass's share of what follows.
     #[inline(always)]
     fn run_pass<S: Simd>(
         &self,
@@ -61,7 +67,13 @@ impl Operands<'_> {
             matrix.locate_tiles(tile..tile + 1),
         );
         let tokens = get_part(self.token_count, pass_count, pass);
-        let upcoming_lines = self.weights[lines.end..].get(get_part(lines.len(), pass_count, pass));
+        let distance = if pass_count == 1 {
+            PREFETCH_LINES
+        } else {
+            lines.len()
+        };
+        let upcoming_lines = (self.weights.get(lines.start + distance..))
+            .and_then(|weights| weights.get(get_part(lines.len(), pass_count, pass)));
         multiply_tile(
             simd,
             matrix.format,
