@@ -33,7 +33,7 @@ pub use model::{AttentionShape, Model};
 pub use pool::Pool;
 pub use rope::Rope;
 pub use simd::{InstructionSet, InstructionSetError};
-pub use state::{ImportError, MAX_DRAFT_TOKENS, SliceWriter, State};
+pub use state::{ImportError, MAX_DRAFT_TOKENS, SharedSlices, SliceWriter, State};
 
 /// Changes whenever the specified arithmetic or the layout of an exported slice does.
 pub const NUMERICS_VERSION: u32 = 1;

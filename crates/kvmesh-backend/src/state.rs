@@ -25,6 +25,9 @@ pub struct State {
     pub(crate) raw_slices: VecDeque<Arc<RawSlice>>,
 }
 
+/// Consecutive complete slices of a [`State`], whose memory they share.
+pub struct SharedSlices(Vec<Arc<Vec<Line>>>);
+
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum ImportError {
     #[error("the slice has {actual} bytes instead of {expected}")]
@@ -83,6 +86,15 @@ impl State {
         token_count
     }
 
+    pub fn share_slices(&self, slice_indexes: std::ops::Range<usize>) -> SharedSlices {
+        SharedSlices(self.slices[slice_indexes].into())
+    }
+
+    /// `slices` are from a state of the same model, and start at this state's length.
+    pub fn append_shared(&mut self, slices: &SharedSlices) {
+        (slices.0.iter()).for_each(|slice| self.push_slice(slice.clone()));
+    }
+
     /// Returns a complete slice in a form that every architecture imports.
     pub fn export_slice(&self, slice_index: usize) -> Vec<u8> {
         let mut lines = self.slices[slice_index].to_vec();
@@ -135,14 +147,14 @@ impl State {
         Ok(())
     }
 
-    fn push_slice(&mut self, lines: Vec<Line>) {
+    fn push_slice(&mut self, lines: impl Into<Arc<Vec<Line>>>) {
         let token_count = self.token_count;
         assert!(
             token_count.is_multiple_of(SLICE_TOKENS),
             "cannot append a slice after {token_count} tokens"
         );
         self.raw_slices.clear();
-        self.slices.push(Arc::new(lines));
+        self.slices.push(lines.into());
         self.token_count += SLICE_TOKENS;
     }
 }

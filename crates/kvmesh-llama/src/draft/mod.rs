@@ -13,7 +13,7 @@ use serde_json::Value;
 use self::json::JsonPredictor;
 use crate::ffi::Weights;
 
-/// The backend can take back this many tokens without computing any again.
+/// Bounds the memory of the logits, and the time until an answer can be interrupted.
 const MAX_DRAFT_TOKENS: usize = 24;
 const MAX_DRAFT_BYTES: usize = 4 * MAX_DRAFT_TOKENS;
 /// A further token in a batch costs about this share of a batch of one, with 8-bit AVX2 kernels.

@@ -84,12 +84,6 @@ impl ExactSequence {
             coded_state.records.extend(records);
         }
     }
-
-    fn import_uncoded(&mut self, slices: &[impl AsRef<[u8]>]) -> Result<(), String> {
-        (slices.iter().map(AsRef::as_ref))
-            .try_for_each(|slice| self.state.import_slice(slice))
-            .map_err(|error| error.to_string())
-    }
 }
 
 impl Sequence for ExactSequence {
@@ -141,7 +135,9 @@ impl Sequence for ExactSequence {
                 self.instruction_set,
                 self.evaluator.pool(),
             ),
-            None => self.import_uncoded(&payloads),
+            None => (payloads.iter())
+                .try_for_each(|payload| self.state.import_slice(payload))
+                .map_err(|error| error.to_string()),
         };
         result.or_else(|error| {
             self.truncate(start)?;
@@ -165,18 +161,19 @@ impl Sequence for ExactSequence {
         get_slice_index(&(range.start..range.start + SLICE_TOKENS))?;
         let indexes = range.start / SLICE_TOKENS..range.end / SLICE_TOKENS;
         let records = (self.coded_state.as_ref()).map(|state| &state.records[indexes.clone()]);
-        Ok(Cells {
-            end: indexes.end * SLICE_TOKENS,
+        Ok(Cells::Exact {
             records: records.unwrap_or_default().into(),
-            parts: (indexes.map(|index| self.state.export_slice(index))).collect(),
-            inexact_start: None,
+            slices: self.state.share_slices(indexes),
         })
     }
 
     fn append_cells(&mut self, cells: &Cells) -> Result<(), EngineError> {
+        let Cells::Exact { slices, records } = cells else {
+            return Err(Internal("the cells belong to another backend".into()));
+        };
         self.logits.clear();
-        self.import_uncoded(&cells.parts).map_err(Internal)?;
-        self.append_records(cells.records.clone());
+        self.state.append_shared(slices);
+        self.append_records(records.clone());
         Ok(())
     }
 

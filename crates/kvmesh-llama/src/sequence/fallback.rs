@@ -196,17 +196,24 @@ impl Sequence for FallbackSequence {
 
     fn copy_cells(&mut self, range: Range<usize>) -> Result<Cells, EngineError> {
         self.get_layout()?;
-        Ok(Cells {
+        Ok(Cells::Fallback {
             end: range.end,
             inexact_start: self.inexact_start.filter(|&start| start < range.end),
-            parts: vec![self.context.serialize_range(range)],
-            records: Vec::new(),
+            serialized: self.context.serialize_range(range),
         })
     }
 
     fn append_cells(&mut self, cells: &Cells) -> Result<(), EngineError> {
-        (self.context.append_serialized(&cells.parts[0])).map_err(Internal)?;
-        (self.token_count, self.inexact_start) = (cells.end, cells.inexact_start);
+        let Cells::Fallback {
+            serialized,
+            end,
+            inexact_start,
+        } = cells
+        else {
+            return Err(Internal("the cells belong to another backend".into()));
+        };
+        (self.context.append_serialized(serialized)).map_err(Internal)?;
+        (self.token_count, self.inexact_start) = (*end, *inexact_start);
         Ok(())
     }
 

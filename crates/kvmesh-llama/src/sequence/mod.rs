@@ -6,6 +6,7 @@ mod fallback;
 use std::ops::Range;
 
 use bytes::Bytes;
+use kvmesh_backend::SharedSlices;
 use kvmesh_core::Token;
 use kvmesh_engine::EngineError;
 use tokio_util::sync::CancellationToken;
@@ -18,14 +19,18 @@ use crate::state_layout::Slice;
 pub const MAX_BATCH_TOKENS: usize = 128;
 
 /// A copy of consecutive tokens' state, which its sequence takes back without decoding.
-pub struct Cells {
-    /// Can be less than the end of the requested range.
-    end: usize,
-    parts: Vec<Vec<u8>>,
-    /// Empty unless the state is coded.
-    records: Vec<Bytes>,
-    /// Whether a prefill would not reproduce the state from this position on.
-    inexact_start: Option<usize>,
+pub enum Cells {
+    Exact {
+        slices: SharedSlices,
+        /// Empty unless the state is coded.
+        records: Vec<Bytes>,
+    },
+    Fallback {
+        serialized: Vec<u8>,
+        end: usize,
+        /// The position of the first generated token.
+        inexact_start: Option<usize>,
+    },
 }
 
 /// A `tokens` parameter has the whole sequence, of which the state covers a prefix.
