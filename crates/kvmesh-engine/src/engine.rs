@@ -198,7 +198,8 @@ pub trait Engine: Send {
     /// The number of tokens whose state the engine holds.
     fn token_count(&self) -> usize;
 
-    /// Discards the state from position `token_count` on.
+    /// Discards the state from position `token_count` on. With [`StateReuse::WholeSlices`], it may
+    /// discard the rest of that position's slice too.
     async fn truncate(&mut self, token_count: usize) -> Result<(), EngineError>;
 
     /// Empties the sequence, and overwrites its memory. Wrong state can overflow, and a NaN that

@@ -69,6 +69,13 @@ impl LlamaSession {
         Ok(())
     }
 
+    /// Unlike `truncate`, this drops the tokens whose state would have to be computed again.
+    pub fn truncate_to_state(&mut self, token_count: usize) -> Result<(), EngineError> {
+        self.truncate(token_count)?;
+        self.tokens.truncate(self.sequence.token_count());
+        Ok(())
+    }
+
     pub fn erase_state(&mut self) -> Result<(), EngineError> {
         self.sequence.erase_state()?;
         self.truncate(0)

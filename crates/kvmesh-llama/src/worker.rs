@@ -79,7 +79,7 @@ impl Engine for LlamaEngine {
     }
 
     async fn truncate(&mut self, token_count: usize) -> Result<(), EngineError> {
-        self.run_job(move |session| session.truncate(token_count))
+        self.run_job(move |session| session.truncate_to_state(token_count))
             .await
     }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use kvmesh_core::Token;
-use kvmesh_core::block::VerifiedSlice;
+use kvmesh_core::block::{SLICE_TOKENS, VerifiedSlice};
 use kvmesh_core::codec::encode;
 use kvmesh_core::digest::{Digest, Fingerprint};
 use tokio_util::sync::CancellationToken;
@@ -240,7 +240,10 @@ impl Engine for StandInEngine {
     }
 
     async fn truncate(&mut self, token_count: usize) -> Result<(), EngineError> {
-        self.seeds.truncate(token_count);
+        // The real engine keeps an incomplete slice only in some cases.
+        let is_aligned = self.config.profile.reuses_whole_slices && token_count < self.seeds.len();
+        let alignment = if is_aligned { SLICE_TOKENS } else { 1 };
+        self.seeds.truncate(token_count - token_count % alignment);
         self.answer.pending_token = None;
         Ok(())
     }

@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kvmesh_backend::{EvaluateError, Evaluator, InstructionSet, LayerHook, Model, State};
+use kvmesh_backend::{
+    EvaluateError, Evaluator, InstructionSet, LayerHook, MAX_DRAFT_TOKENS, Model, State,
+};
 use kvmesh_codec::Codec;
 use kvmesh_core::Token;
 use kvmesh_core::block::SLICE_TOKENS;
@@ -26,6 +28,10 @@ pub struct ExactSequence {
     coded_state: Option<CodedState>,
     /// One row for each of the state's last tokens.
     logits: Vec<f32>,
+    /// The length that the last truncation could not keep, because it was inside an old slice.
+    missed_length: Option<usize>,
+    /// A prefix of `state` with such a length. The next prompt is likely to diverge there too.
+    checkpoint: State,
 }
 
 impl ExactSequence {
@@ -40,6 +46,8 @@ impl ExactSequence {
             coded_state: codec.map(create_coded_state).transpose()?,
             evaluator: Evaluator::new(model.clone(), instruction_set, thread_count),
             state: State::new(&model),
+            checkpoint: State::new(&model),
+            missed_length: None,
             model,
             instruction_set,
             logits: Vec::new(),
@@ -56,8 +64,17 @@ impl ExactSequence {
         while self.state.len() < tokens.len() && !interrupt.is_cancelled() {
             self.logits.clear();
             let start = self.state.len();
+            let slice_start = start - start % SLICE_TOKENS;
+            let missed_length = self.missed_length.take().filter(|&length| length > start);
+            // A batch keeps the unrounded rows of its last tokens only.
+            let batch_tokens = match missed_length {
+                Some(_) if tokens.len() >= slice_start + SLICE_TOKENS + MAX_DRAFT_TOKENS => {
+                    MAX_DRAFT_TOKENS
+                }
+                _ => MAX_BATCH_TOKENS,
+            };
             // An interrupted prefill ends at a slice boundary.
-            let (end, output_count) = match start - start % SLICE_TOKENS + MAX_BATCH_TOKENS {
+            let (end, output_count) = match slice_start + batch_tokens {
                 end if end <= tokens.len() - output_count => (end, 0),
                 _ => (tokens.len(), output_count),
             };
@@ -75,6 +92,10 @@ impl ExactSequence {
             }
             let records = rounder.map(|rounder| rounder.encode_records(self.evaluator.pool()));
             self.append_records(records.unwrap_or_default());
+            if let Some(length) = missed_length {
+                self.checkpoint = self.state.clone();
+                self.checkpoint.truncate(length);
+            }
         }
         Ok(())
     }
@@ -110,9 +131,15 @@ impl Sequence for ExactSequence {
 
     fn truncate(&mut self, token_count: usize) -> Result<(), EngineError> {
         self.logits.clear();
-        let token_count = self.state.truncate(token_count.min(self.state.len()));
+        let token_count = token_count.min(self.state.len());
+        if self.checkpoint.truncate(token_count) > self.state.truncate(token_count) {
+            self.state = self.checkpoint.clone();
+        }
+        self.missed_length = Some(token_count).filter(|&length| length > self.state.len());
         if let Some(coded_state) = &mut self.coded_state {
-            coded_state.records.truncate(token_count / SLICE_TOKENS);
+            coded_state
+                .records
+                .truncate(self.state.len() / SLICE_TOKENS);
         }
         Ok(())
     }

@@ -277,6 +277,38 @@ fn generated_state_equals_prefilled_state() {
 }
 
 #[test]
+fn repeated_system_text_is_kept_beyond_its_last_whole_slice() {
+    let file = ModelSpec::default().write_file();
+    let _calibration = CalibrationSpec::default().write_file(file.path());
+    let (_, _, mut session) = load_test_model(file.path());
+    let (_, _, mut reference) = load_test_model(file.path());
+    let mut tokens = create_tokens(&session, 200);
+    prefill_tokens(&mut session, &tokens);
+    for (common_count, question_count, expected_count) in [
+        (107, 90, 96),
+        (107, 60, 107),
+        (109, 20, 107),
+        (109, 70, 109),
+        (100, 70, 100),
+        (90, 9, 80),
+    ] {
+        session.truncate_to_state(common_count).unwrap();
+        assert_eq!(session.token_count(), expected_count);
+        tokens.truncate(common_count);
+        tokens.extend(create_tokens(&session, question_count));
+        prefill_tokens(&mut session, &tokens[expected_count..]);
+        reference.truncate(0).unwrap();
+        prefill_tokens(&mut reference, &tokens);
+        assert!(export_slices(&mut session) == export_slices(&mut reference));
+        assert_eq!(
+            hash_continuation(&mut session),
+            hash_continuation(&mut reference)
+        );
+        prefill_tokens(&mut session, &[77; 50]);
+    }
+}
+
+#[test]
 fn interrupted_prefill_resumes_with_identical_logits() {
     for spec in [ModelSpec::default(), ModelSpec::create_rejected()] {
         let file = spec.write_file();

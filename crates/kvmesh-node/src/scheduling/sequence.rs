@@ -11,7 +11,9 @@ use kvmesh_core::block::{
 };
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId};
 use kvmesh_core::layout::{Boundaries, KeySpace, Layout, count_common_tokens};
-use kvmesh_engine::{Engine, EngineError, GeneratedToken, ModelInfo, Sampling, Snapshot};
+use kvmesh_engine::{
+    Engine, EngineError, GeneratedToken, ModelInfo, Sampling, Snapshot, StateReuse,
+};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -290,8 +292,13 @@ impl EngineSequence {
         {
             token_count = token_count.min(*start);
         }
-        self.truncate(self.env.key_space.align_down(token_count))
-            .await
+        // Such an engine may keep an incomplete slice, and truncates to its start if it cannot.
+        if self.env.model_info.state_reuse != StateReuse::WholeSlices
+            || !self.env.policy.uses_partial_blocks
+        {
+            token_count = self.env.key_space.align_down(token_count);
+        }
+        self.truncate(token_count).await
     }
 
     /// Wrong state can leave a NaN in unused memory, which `truncate` would keep.
@@ -305,7 +312,9 @@ impl EngineSequence {
         self.tokens.truncate(token_count);
         self.answer = AnswerTokens::default();
         self.discard_deferred_blocks();
-        self.engine.truncate(token_count).await
+        self.engine.truncate(token_count).await?;
+        self.tokens.truncate(self.engine.token_count());
+        Ok(())
     }
 
     /// Imports contiguous `slices` of `tokens`. The first may start before the current position.
