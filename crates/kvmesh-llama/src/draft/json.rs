@@ -41,13 +41,24 @@ impl<'a> JsonPredictor<'a> {
     /// The written text follows an opening tag.
     pub fn predict_call(mut self, tools: &[ToolSchema]) -> Vec<u8> {
         self.follow_call(tools);
-        self.text.split_off(self.written_length)
+        self.take_prediction()
     }
 
     pub fn predict_value(mut self, schema: &Value) -> Vec<u8> {
         self.skip_whitespace(b"");
         self.follow_value(schema, 0);
-        self.text.split_off(self.written_length)
+        self.take_prediction()
+    }
+
+    fn take_prediction(self) -> Vec<u8> {
+        // These bytes would share their token with the unknown bytes after them.
+        let is_joined = match self.text[..] {
+            [.., b':' | b',', b' '] | [.., b' ' | b'[' | b'{', b'"'] => false,
+            [.., last] => b" _\"".contains(&last),
+            [] => false,
+        };
+        let end = self.text.len() - usize::from(is_joined);
+        (self.text.get(self.written_length..end)).map_or_else(Vec::new, Vec::from)
     }
 
     fn follow_call(&mut self, tools: &[ToolSchema]) -> Option<()> {
@@ -163,10 +174,10 @@ impl<'a> JsonPredictor<'a> {
         }
         self.position = start;
         let written = &self.text[start..];
-        if written.is_empty() || self.text.len() > self.written_length {
+        if written.len() < 2 || self.text.len() > self.written_length {
             return None;
         }
-        let mut alternatives = vec![([written, b"\""].concat(), 0.1)];
+        let mut alternatives = vec![([written, b"\""].concat(), 0.05)];
         let is_word_byte =
             |byte: &u8| byte.is_ascii_alphanumeric() || *byte == b'_' || !byte.is_ascii();
         for index in memmem::rfind_iter(self.prompt, written).take(MAX_ALTERNATIVES) {
@@ -174,12 +185,13 @@ impl<'a> JsonPredictor<'a> {
             if before.last().is_some_and(is_word_byte) {
                 continue;
             }
-            let bytes = quotation.iter().enumerate().take(MAX_QUOTATION_BYTES);
+            let (bytes, mut weight) = (quotation.iter().enumerate().take(MAX_QUOTATION_BYTES), 1.0);
             for (length, byte) in bytes
                 .skip(written.len())
                 .filter(|(_, byte)| !is_word_byte(byte))
             {
-                let weight = if *byte == b' ' { 0.5 } else { 1.0 };
+                // A name in a list ends with its line or item, but one in a sentence ends anywhere.
+                weight *= if *byte == b' ' { 0.4 } else { 1.5 };
                 alternatives.push(([&quotation[..length], b"\""].concat(), weight));
                 if *byte != b' ' {
                     break;

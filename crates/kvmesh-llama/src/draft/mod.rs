@@ -74,7 +74,7 @@ impl Drafter {
         let prediction = match (opening, &self.format_schema) {
             (Some(start), _) if opening > closing && !self.tools.is_empty() => {
                 let call = &answer[start + ToolCall::OPENING_TAG.len()..];
-                JsonPredictor::new(prompt, call).predict_call(&self.tools)
+                return JsonPredictor::new(prompt, call).predict_call(&self.tools);
             }
             (None, Some(schema)) => JsonPredictor::new(prompt, answer).predict_value(schema),
             _ => Vec::new(),
