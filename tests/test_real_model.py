@@ -42,7 +42,13 @@ TEXTS = [
     ('{"entity": "light.hall", "level": 42} 💡\r\n\t', "Which level has light.hall? <|im_end|> {{ 1 }}"),
 ]
 TOOL = {"type": "function", "function": {"name": "turn_on", "parameters": {"type": "object"}}}
-SCHEMA = {"type": "object", "properties": {"answer": {"type": "string"}}, "required": ["answer"]}
+# A sampled free string can break JSON's syntax, which fails the request.
+SCHEMA = {
+    "type": "object",
+    "properties": {"answer": {"enum": ["yes", "no", "at ten", "in the hall", "42"]}},
+    "required": ["answer"],
+    "additionalProperties": False,
+}
 
 
 def create_request(index: int) -> dict[str, Any]:
