@@ -200,11 +200,11 @@ impl Building {
         loop {
             let result =
                 self.run_script_with_input(machine_name, script, input.try_clone().unwrap().into());
-            if result.as_ref().is_ok_and(|output| {
-                expected_lines
-                    .iter()
-                    .all(|pattern| has_matching_line(output, pattern))
-            }) {
+            let (Ok(output) | Err(output)) = &result;
+            let expects_problem = (expected_lines.iter()).any(|line| line.starts_with("Problem"));
+            if result.is_err() == expects_problem
+                && (expected_lines.iter()).all(|pattern| has_matching_line(output, pattern))
+            {
                 return;
             }
             assert!(
