@@ -129,7 +129,7 @@ async fn run_command(
     match command {
         Command::Serve(options) => run_server(options, output, customization).await?,
         Command::Ask(options) => ask::ask_question(options, output)?,
-        Command::Status(options) => status::print_status(options, output)?,
+        Command::Status(options) => return status::print_status(options, output),
         Command::Doctor(options) => return doctor::diagnose_box(&options, output),
         Command::Dashboard(options) => dashboard::print_link(&options, output)?,
         Command::Certificate(options) => certificate::print_certificate(&options, output)?,

@@ -14,6 +14,7 @@ use kvmesh_node::{Completion, CompletionEvent, FinishReason, TokenSources};
 use kvmesh_schema::reject_output;
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::status::failures::FailureCause;
 use crate::status::waits::{Wait, WaitTimer};
 pub use repetition::RepetitionDetector;
 pub use text::TextAssembler;
@@ -152,7 +153,7 @@ impl Answer {
     pub fn into_stream(self) -> impl Stream<Item = Result<AnswerEvent, EngineError>> {
         stream::unfold(Some(self), async |answer| {
             let mut answer = answer?;
-            let event = answer.read_event().await;
+            let event = answer.read_counted_event().await;
             if event.is_ok() {
                 answer.wait_timer.finish_wait();
             }
@@ -161,12 +162,21 @@ impl Answer {
         })
     }
 
+    async fn read_counted_event(&mut self) -> Result<AnswerEvent, EngineError> {
+        self.read_event().await.inspect_err(|error| {
+            self.wait_timer.record_failure(match error {
+                EngineError::InvalidRequest(_) => FailureCause::InvalidOutput,
+                EngineError::Internal(_) => FailureCause::Internal,
+            });
+        })
+    }
+
     /// The client sees no token before the last, so its wait includes the generation.
     pub async fn collect(mut self) -> Result<CompleteAnswer, EngineError> {
         let mut text = String::new();
         let mut tool_calls = Vec::new();
         loop {
-            match self.read_event().await? {
+            match self.read_counted_event().await? {
                 AnswerEvent::Text(part) => text += &part,
                 AnswerEvent::ToolCall(call) => tool_calls.push(call),
                 AnswerEvent::Finished(summary) => {

@@ -9,6 +9,10 @@ use kvmesh_engine::EngineError;
 use kvmesh_node::{SelectError, SubmitError};
 use serde_json::{Value, json};
 
+use crate::status::failures::FailureCause;
+
+const CONTEXT_LENGTH_CODE: &str = "context_length_exceeded";
+
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{message}")]
 pub struct ApiError {
@@ -35,6 +39,18 @@ impl ApiError {
         Self {
             code: Some(code),
             ..self
+        }
+    }
+
+    pub fn get_cause(&self) -> FailureCause {
+        match (self.status, self.code) {
+            (_, Some(CONTEXT_LENGTH_CODE)) => FailureCause::ContextLengthExceeded,
+            (StatusCode::NOT_FOUND, _) => FailureCause::ModelNotFound,
+            (StatusCode::SERVICE_UNAVAILABLE, _) => FailureCause::Unavailable,
+            (StatusCode::TOO_MANY_REQUESTS, _) => FailureCause::QueueFull,
+            (StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN, _) => FailureCause::Unauthorized,
+            (status, _) if status.is_server_error() => FailureCause::Internal,
+            _ => FailureCause::InvalidRequest,
         }
     }
 
@@ -87,8 +103,7 @@ impl From<SubmitError> for ApiError {
         match error {
             SubmitError::ContextExceeded { .. } => {
                 let remedy = "send less text or fewer tools, or raise model.context_tokens";
-                Self::bad_request(format!("{message}; {remedy}"))
-                    .with_code("context_length_exceeded")
+                Self::bad_request(format!("{message}; {remedy}")).with_code(CONTEXT_LENGTH_CODE)
             }
             SubmitError::QueueFull { .. } => {
                 Self::new(StatusCode::TOO_MANY_REQUESTS, message).with_code("queue_full")

@@ -8,13 +8,15 @@ use axum::middleware::Next;
 use axum::response::Response;
 use kvmesh_engine::{OutputFormat, Prompt, Role, split_answer_prefix};
 use kvmesh_node::{CompletionRequest, SelectedModel};
+use parking_lot::Mutex;
 
 use super::sampling::SamplingOptions;
 use super::schemas::{AdmittedSchemas, admit_schemas};
 use super::tools::{ToolChoice, list_callable_tools};
 use super::{ApiError, Server};
 use crate::answer::{Answer, OutputValidator, RepetitionDetector, TemplateSummary, ToolCallParser};
-use crate::status::waits::WaitTimer;
+use crate::status::failures::FailureCause;
+use crate::status::waits::{WaitLog, WaitTimer};
 
 const SHARED_PREFIX_HEADER: &str = "Kvmesh-Shared-Prefix-Bytes";
 
@@ -40,6 +42,23 @@ pub(super) async fn measure_wait(
     let response = next.run(request).await;
     if !response.status().is_success() && !wait_timer.is_submitted() {
         wait_timer.exclude_from_log();
+    }
+    if let Some(error) = response.extensions().get::<ApiError>() {
+        wait_timer.record_failure(error.get_cause());
+    }
+    response
+}
+
+/// Counts the requests that the access policy refuses, which get no [`WaitTimer`].
+pub(super) async fn count_unauthorized(
+    State(wait_log): State<Arc<Mutex<WaitLog>>>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let response = next.run(request).await;
+    let cause = (response.extensions().get()).map(ApiError::get_cause);
+    if cause == Some(FailureCause::Unauthorized) {
+        wait_log.lock().failures.record_outcome(cause);
     }
     response
 }
@@ -73,7 +92,11 @@ impl Server {
         let permits = (self.admission).admit_request(&generation.prompt, &generation.format)?;
         let result = self.submit_generation(&headers, generation).await;
         drop(permits.until_submission);
-        let answer = result.inspect_err(|_| wait_timer.exclude_from_log())?;
+        let answer = result.inspect_err(|error| {
+            wait_timer.exclude_from_log();
+            // A stream may already have its status.
+            wait_timer.record_failure(error.get_cause());
+        })?;
         Ok(answer.with_permits(permits.until_end.into()))
     }
 

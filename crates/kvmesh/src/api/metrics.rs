@@ -7,11 +7,14 @@ use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
 use prometheus_client::encoding::text::{encode_eof, encode_registry};
-use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
+use serde::Serialize;
 
 use super::Server;
+use crate::status::failures::FailureCause;
 use crate::status::waits::{WaitLog, WaitSummary};
 use crate::status::{count_reachable, list_neighbors};
 
@@ -90,7 +93,23 @@ fn collect_metrics(server: &Server, wait_log: &WaitLog) -> Registry {
         "Measured prefill rate",
         ConstGauge::new(status.prefill_tokens_per_s),
     );
+    let failures = Family::<_, Counter>::default();
+    for cause in FailureCause::ALL {
+        let count = wait_log.failures.total_counts.get(&cause).unwrap_or(&0);
+        (failures.get_or_create(&create_label("cause", cause))).inc_by(*count);
+    }
+    registry.register(
+        "failed_requests",
+        "Requests that were refused or failed",
+        failures,
+    );
     registry
+}
+
+/// The label's value is the variant's name in JSON.
+fn create_label(name: &'static str, variant: impl Serialize) -> [(&'static str, String); 1] {
+    let value = serde_json::json!(variant);
+    [(name, value.as_str().unwrap_or_default().to_owned())]
 }
 
 /// `prometheus-client` has no summary type.

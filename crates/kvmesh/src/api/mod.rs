@@ -82,6 +82,7 @@ pub async fn create_router(
 ) -> Router {
     let access_policy = Arc::new(AccessPolicy::new(&config.http, owner_token, node.mesh()));
     let reporter = Reporter::new(node.clone(), config.data_directory.clone());
+    let wait_log = reporter.wait_log.clone();
     let grant_ledger = Arc::new(GrantLedger::new(platform.disk.clone()));
     grant_ledger.check_file().await;
     if let Some(mesh) = node.mesh() {
@@ -153,6 +154,7 @@ pub async fn create_router(
             access_policy,
             access::enforce_access_policy,
         ))
+        .layer(middleware::from_fn_with_state(wait_log, generation::count_unauthorized))
         .layer(middleware::from_fn(error::translate_ollama_errors))
 }
 

@@ -1,5 +1,6 @@
 //! `kvmesh status`.
 
+use std::process::ExitCode;
 use std::time::Duration;
 
 use clap::Args;
@@ -14,21 +15,25 @@ const MAX_TEMPLATE_ROW_COUNT: usize = 20;
 
 #[derive(Args)]
 pub struct StatusOptions {
-    /// Poll every box, and print the building's waits, problems, versions and template adoption
+    /// Poll every box, and print the building's waits, problems, versions and template adoption; without --json, exits with 1 on a problem
     #[arg(long)]
     building: bool,
     #[command(flatten)]
     viewer_options: ViewerOptions,
 }
 
-pub fn print_status(options: StatusOptions, output: Output) -> anyhow::Result<()> {
+pub fn print_status(options: StatusOptions, output: Output) -> anyhow::Result<ExitCode> {
     if options.building {
         let status = options.viewer_options.poll_building(Duration::MAX)?;
-        return output.print_result(&status, &format_building(&status));
+        output.print_result(&status, &format_building(&status))?;
+        // Programs that read the problems from the JSON take any other status for a failed poll.
+        let has_problem = !status.problem_groups.is_empty() && !output.is_json;
+        return Ok(ExitCode::from(u8::from(has_problem)));
     }
     let client = options.viewer_options.client_options.connect()?;
     let status = client.fetch_status()?;
-    output.print_result(&status, &format_status(&status))
+    output.print_result(&status, &format_status(&status))?;
+    Ok(ExitCode::SUCCESS)
 }
 
 fn format_status(status: &LocalStatus) -> String {

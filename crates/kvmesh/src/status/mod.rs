@@ -2,6 +2,7 @@
 
 pub mod building;
 mod evidence;
+pub mod failures;
 pub mod grant;
 mod inventory;
 pub mod local;

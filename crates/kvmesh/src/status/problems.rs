@@ -30,6 +30,7 @@ pub enum ProblemKind {
     Incompatible,
     DuplicateLabel,
     LabelNotApplied,
+    FailedRequests,
     FailedAudits,
     FailedSaves,
     LowFlash,
@@ -74,6 +75,8 @@ impl ProblemKind {
                 "`kvmesh status` on the flat's box shows its ID. Run `kvmesh revoke` with the other ID."),
             Self::LabelNotApplied => ("Label not in effect",
                 "Stop the box, and run `kvmesh relabel` with the right label and its original invitation or an open one."),
+            Self::FailedRequests => ("Requests fail",
+                "The client got the full error. If this began with an edit, run `kvmesh template rollback`."),
             Self::FailedAudits => ("Received wrong state",
                 "The box has blocked the sender, which the operator can revoke."),
             Self::FailedSaves => ("Cannot write to flash",
@@ -138,6 +141,11 @@ impl MeshSummary {
 pub fn find_problems(report: &BoxReport, mesh: &MeshSummary) -> Vec<Problem> {
     let mut problems = Vec::new();
     let mut add_problem = |code, summary: &str| problems.push(Problem::new(code, summary));
+    // It is part of the usage, because it shows that someone has used the box.
+    let failures = (report.usage.as_ref()).and_then(|usage| usage.recent_failures);
+    if let Some(summary) = failures.and_then(|failures| failures.describe_problem()) {
+        add_problem(ProblemKind::FailedRequests, &summary);
+    }
     if report.failed_audit_count > 0 {
         add_problem(
             ProblemKind::FailedAudits,

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::failures::RecentFailures;
 use super::inventory::TemplateReport;
 use super::waits::{WaitLog, WaitReport, get_percentile_s};
 
@@ -95,6 +96,7 @@ pub struct Usage {
     pub uploaded_bytes: u64,
     /// All that the box has sent to the mesh, which is its airtime.
     pub sent_bytes: u64,
+    pub recent_failures: Option<RecentFailures>,
 }
 
 #[derive(Clone)]
@@ -145,7 +147,7 @@ impl Reporter {
             templates: templates.into_iter().map(TemplateReport::from).collect(),
             usage: Some(summarize_usage(
                 status,
-                self.report_waits(),
+                &self.wait_log.lock(),
                 self.node.mesh(),
             )),
         }
@@ -171,10 +173,12 @@ pub fn count_reachable(neighbors: &[Neighbor]) -> usize {
     neighbors.iter().filter(is_reachable).count()
 }
 
-fn summarize_usage(status: &NodeStatus, waits: Option<WaitReport>, mesh: Option<&Mesh>) -> Usage {
+fn summarize_usage(status: &NodeStatus, wait_log: &WaitLog, mesh: Option<&Mesh>) -> Usage {
+    let waits = wait_log.create_report();
     let get_percentile =
         |percent| Some(get_percentile_s(&waits.as_ref()?.centiseconds, percent)? as f32);
     Usage {
+        recent_failures: wait_log.failures.summarize_recent(),
         prompt_count: status.prompt_count,
         median_ttft_s: get_percentile(50),
         p95_ttft_s: get_percentile(95),

@@ -10,6 +10,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::failures::{FailureCause, FailureLog};
+
 /// A report lists each of them, in up to 3 bytes.
 pub const RECENT_WAIT_COUNT: usize = 100;
 /// The largest varint of 3 bytes: almost 6 hours.
@@ -33,6 +35,7 @@ pub struct WaitLog {
     pub total_count: u64,
     pub total_abandoned_count: u64,
     pub total_ttft_s: f64,
+    pub failures: FailureLog,
 }
 
 impl WaitLog {
@@ -132,8 +135,9 @@ pub fn describe_cause(cause: WaitCause) -> &'static str {
 pub struct WaitTimer(Arc<Mutex<TimerState>>);
 
 struct TimerState {
-    /// `None` if the request is not counted.
-    log: Option<Arc<Mutex<WaitLog>>>,
+    log: Arc<Mutex<WaitLog>>,
+    is_wait_counted: bool,
+    has_failed: bool,
     arrival_time: Instant,
     stage: Stage,
 }
@@ -150,7 +154,9 @@ enum Stage {
 impl WaitTimer {
     pub fn start(log: Arc<Mutex<WaitLog>>) -> Self {
         Self(Arc::new(Mutex::new(TimerState {
-            log: Some(log),
+            log,
+            is_wait_counted: true,
+            has_failed: false,
             arrival_time: Instant::now(),
             stage: Stage::Received(CauseTimer::new(WaitCause::Request)),
         })))
@@ -195,7 +201,15 @@ impl WaitTimer {
 
     /// For a request that was refused, or that asks for no token.
     pub fn exclude_from_log(&self) {
-        self.0.lock().log = None;
+        self.0.lock().is_wait_counted = false;
+    }
+
+    /// Only the first call counts.
+    pub fn record_failure(&self, cause: FailureCause) {
+        let mut state = self.0.lock();
+        if !std::mem::replace(&mut state.has_failed, true) {
+            state.log.lock().failures.record_outcome(Some(cause));
+        }
     }
 
     /// Returns `None` while the request is read, and after the wait.
@@ -238,8 +252,8 @@ impl TimerState {
             is_abandoned,
         };
         self.stage = Stage::Finished(wait);
-        if let Some(log) = &self.log {
-            log.lock().record_wait(wait);
+        if self.is_wait_counted {
+            self.log.lock().record_wait(wait);
         }
         wait
     }
@@ -248,6 +262,9 @@ impl TimerState {
 impl Drop for TimerState {
     fn drop(&mut self) {
         self.finish_wait(true);
+        if !self.has_failed {
+            self.log.lock().failures.record_outcome(None);
+        }
     }
 }
 

@@ -18,6 +18,7 @@ mod conversations;
 mod currency;
 mod doctor;
 mod enrolment;
+mod failures;
 mod file_errors;
 mod harness;
 mod known_faults;
