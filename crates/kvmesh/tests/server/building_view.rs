@@ -84,7 +84,7 @@ struct WireReport {
     usage: Option<WireUsage>,
 }
 
-type WireUsage = (u64, [Option<f32>; 2], f64, [u64; 4]);
+type WireUsage = (u64, [Option<f32>; 2], f64, [u64; 4], Option<[u8; 3]>);
 
 fn sign_grant(viewer: NodeId, serial_number: i64) -> Option<(i64, Signature)> {
     let message = (viewer, serial_number);
