@@ -16,8 +16,9 @@ use crate::matrix::Activations;
 use crate::model::{AttentionShape, SliceRotations};
 use crate::pool::Pool;
 use crate::products::get_part;
-use crate::quantize::Input;
+use crate::quantize::{Input, quantize_groups, quantize_probabilities};
 use crate::rope::Rotations;
+use crate::rows::quantize_row;
 use crate::simd::{Encoding, LANE_COUNT, Lanes, Line, MAX_TILE_TOKENS, Simd, Vector};
 
 const SEGMENT_SLICES: usize = 16;
@@ -30,31 +31,41 @@ const MIN_UNSPLIT_TOKENS: usize = 48;
 
 pub type QueryGroup = Input<4>;
 
-/// Rotates and quantizes the heads of the token at `position`.
+/// Rotates and quantizes the heads of the token at `position`, which overwrites `row`.
 #[inline(always)]
 pub fn quantize_queries<S: Simd>(
     simd: S,
     shape: &AttentionShape,
     rotations: Option<&Rotations>,
     position: usize,
-    row: &[Lanes],
+    row: &mut [Lanes],
     output: &mut [QueryGroup],
 ) {
-    let head = &mut [[0.0; LANE_COUNT]; MAX_HEAD_SIZE / LANE_COUNT][..shape.head_size / LANE_COUNT];
-    for (source, groups) in row
-        .chunks(head.len())
-        .zip(output.chunks_mut(head.len() / 4))
-    {
-        head.copy_from_slice(source);
-        if let Some(rotations) = rotations {
+    if let Some(rotations) = rotations {
+        for head in row.chunks_mut(shape.head_size / LANE_COUNT) {
             rotations.rotate_token(simd, position % SLICE_TOKENS, head);
         }
-        for (channels, group) in head.as_chunks().0.iter().zip(groups) {
-            let mut vectors = load_channels(simd, channels);
-            transform_channels(simd, &mut vectors);
-            group.set_values(simd, vectors);
+    }
+    for channels in row.as_chunks_mut().0 {
+        transform_group(simd, channels, 1.0);
+    }
+    quantize_groups(
+        simd,
+        row.as_chunks().0,
+        #[inline(always)]
+        |index, mut group| {
             group.scale *= shape.scale * (LOG2_E / GROUP_CHANNELS as f32);
-        }
+            output[index] = group;
+        },
+    );
+}
+
+#[inline(always)]
+fn transform_group<S: Simd>(simd: S, channels: &mut [Lanes; 4], factor: f32) {
+    let mut vectors = load_channels(simd, channels);
+    transform_channels(simd, &mut vectors);
+    for index in 0..4 {
+        channels[index] = (vectors[index] * simd.splat(factor)).to_lanes();
     }
 }
 
@@ -200,44 +211,36 @@ impl Attention<'_> {
             merges.extend(parts.map(|(index, rows)| (slice_tasks, task_tokens * index, rows)));
         }
         pool.for_each_item(&mut merges, |_, (tasks, first_token, rows)| {
+            // Each head's partial result overlaps the next head.
+            let mut buffer = vec![Line::ZERO; 2 * token_groups + 2];
+            let heads = bytemuck::cast_slice_mut(&mut buffer);
             for (token, row) in (*first_token..).zip(rows.chunks_mut(token_groups)) {
-                vectorize!(simd, self.finish_token(simd, tasks, token, row));
+                vectorize!(simd, self.merge_heads(simd, tasks, token, heads));
+                vectorize!(simd, quantize_row(simd, &heads[..2 * token_groups], row));
             }
         });
     }
 
     /// `tasks` are those of the token's slice, and `token` counts from their first position.
     #[inline(always)]
-    fn finish_token<S: Simd>(
-        &self,
-        simd: S,
-        tasks: &[Task],
-        token: usize,
-        row: &mut [Activations],
-    ) {
+    fn merge_heads<S: Simd>(&self, simd: S, tasks: &[Task], token: usize, mut heads: &mut [Lanes]) {
         let (vector_count, heads_per_key) =
             (self.count_partial_vectors(), self.count_heads_per_key());
-        let mut heads = row.chunks_mut(self.shape.head_size / (2 * LANE_COUNT));
-        let merged = &mut [[0.0; LANE_COUNT]; MAX_HEAD_SIZE / LANE_COUNT + 2][..vector_count];
         for tasks in tasks.chunks(tasks.len() / self.shape.key_head_count) {
-            for (query, head) in
-                (token * heads_per_key..(token + 1) * heads_per_key).zip(&mut heads)
-            {
-                let vectors = query * vector_count..(query + 1) * vector_count;
+            for query in token * heads_per_key..(token + 1) * heads_per_key {
+                let (vectors, merged) = (
+                    query * vector_count..(query + 1) * vector_count,
+                    &mut heads[..vector_count],
+                );
                 merged.copy_from_slice(&tasks[0].partials[vectors.clone()]);
                 for task in &tasks[1..] {
                     merge_partial(simd, merged, &task.partials[vectors.clone()]);
                 }
-                let factor =
-                    simd.splat((1.0 / GROUP_CHANNELS as f32) / merged[vector_count - 2][0]);
-                for (channels, [low, high]) in
-                    merged.as_chunks().0.iter().zip(head.as_chunks_mut().0)
-                {
-                    let mut vectors = load_channels(simd, channels);
-                    transform_channels(simd, &mut vectors);
-                    low.set_values(simd, [vectors[0] * factor, vectors[1] * factor]);
-                    high.set_values(simd, [vectors[2] * factor, vectors[3] * factor]);
+                let factor = (1.0 / GROUP_CHANNELS as f32) / merged[vector_count - 2][0];
+                for channels in merged.as_chunks_mut().0 {
+                    transform_group(simd, channels, factor);
                 }
+                heads = &mut heads[vector_count - 2..];
             }
         }
     }
@@ -459,27 +462,23 @@ impl Segment<'_> {
         }
         for (token, (channels, _)) in queries.iter().enumerate() {
             let (max, mut sum) = (maxima[token], simd.splat(0.0));
-            let groups = scratch.scores[token]
-                .as_chunks()
-                .0
-                .iter()
-                .zip(&mut scratch.probabilities[token]);
-            for ((scores, probabilities), heads) in
-                groups.zip(self.heads.as_chunks::<GROUP_SLICES>().0)
-            {
-                let mut values = load_channels(simd, scores);
-                unroll!(slice < GROUP_SLICES, {
-                    let probability = compute_exp2(simd, COARSE_EXP2, values[slice] - max);
-                    sum = sum + probability;
-                    values[slice] =
-                        probability * simd.load_line(&heads[slice][channels.len() * GROUP_LINES]);
-                });
-                probabilities.set_probabilities(simd, values);
+            let scores = &mut scratch.scores[token][..self.heads.len()];
+            for (lanes, head) in scores.iter_mut().zip(self.heads) {
+                let probability = compute_exp2(simd, COARSE_EXP2, simd.load(lanes) - max);
+                sum = sum + probability;
+                *lanes =
+                    (probability * simd.load_line(&head[channels.len() * GROUP_LINES])).to_lanes();
             }
             let summary =
                 &mut scratch.partials[token][channels.len() * (GROUP_CHANNELS / LANE_COUNT)..];
             summary[0] = reduce_lanes!(sum, add).to_lanes();
             summary[1] = max.to_lanes();
+        }
+        for (scores, output) in scratch.scores[..queries.len()]
+            .iter()
+            .zip(&mut scratch.probabilities)
+        {
+            quantize_probabilities(simd, scores[..self.heads.len()].as_chunks().0, output);
         }
     }
 

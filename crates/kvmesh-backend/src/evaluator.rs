@@ -444,10 +444,13 @@ impl<'a, S: Simd> Pass<'a, S> {
                         }
                     }
                 }
+                let mut buffer = vec![Line::ZERO; query_width / LANE_COUNT];
+                let row = bytemuck::cast_slice_mut(&mut buffer);
                 let rows = rows[0]
-                    .chunks(query_width / LANE_COUNT)
+                    .chunks(row.len())
                     .zip(groups.chunks_mut(query_groups));
-                for (position, (row, groups)) in positions.clone().zip(rows) {
+                for (position, (source, groups)) in positions.clone().zip(rows) {
+                    row.copy_from_slice(source);
                     vectorize!(
                         simd,
                         quantize_queries(

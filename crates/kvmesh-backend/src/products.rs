@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use crate::matrix::{Activations, Matrix, TileOutput, multiply_tile};
 use crate::pool::{Pool, SharedSlice};
+use crate::quantize::quantize_groups;
 use crate::rows::Gate;
 use crate::simd::{LANE_COUNT, Lanes, Line, MAX_TILE_TOKENS, Simd, Vector};
 
@@ -150,12 +151,17 @@ impl Operands<'_> {
                                 ups[panel] = (factor * simd.load(&ups[panel])).to_lanes();
                             }
                         }
-                        for (token, [low, high]) in tokens.zip(&ups) {
-                            let index = token * tile_count + tile;
-                            // SAFETY: no other task has this tile.
-                            let output = unsafe { output.get_mut(index..index + 1) };
-                            output[0].set_values(simd, [simd.load(low), simd.load(high)]);
-                        }
+                        quantize_groups(
+                            simd,
+                            &ups[..tokens.len()],
+                            #[inline(always)]
+                            |offset, group| {
+                                let index = (tokens.start + offset) * tile_count + tile;
+                                // SAFETY: no other task has this tile.
+                                let output = unsafe { output.get_mut(index..index + 1) };
+                                output[0] = group;
+                            },
+                        );
                     }
                 }
             })

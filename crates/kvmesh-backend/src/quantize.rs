@@ -1,7 +1,9 @@
 //! The 8-bit form of activations, queries and probabilities.
 
+use std::ops::Add;
+
 use crate::math::{ROUNDING_BIAS, reduce_lanes};
-use crate::simd::{LANE_COUNT, Simd, Vector};
+use crate::simd::{LANE_COUNT, Lanes, Simd, Vector};
 
 /// Groups of smaller magnitude become nearly zero, so that the inverse scale stays finite.
 pub const MIN_MAGNITUDE: f32 = 1e-25;
@@ -29,11 +31,78 @@ pub struct Input<const RUNS: usize> {
     pub corrections: [i32; RUNS],
 }
 
+/// Leaves the sum of each lane's set in that lane.
+macro_rules! sum_sets {
+    ($vector:expr, $add:ident) => {{
+        let halves = $vector.$add($vector.swap_lanes(8));
+        let quads = halves.$add(halves.swap_lanes(4));
+        quads.$add(quads.swap_lanes(1))
+    }};
+}
+
+/// Passes each group with its index to `store_group`. A value that is not finite makes its group's
+/// scale not finite, and thereby every product.
 #[inline(always)]
-fn sum_sets<V: Vector>(vector: V, add: impl Fn(V, V) -> V) -> V {
-    let halves = add(vector, vector.swap_lanes(8));
-    let quads = add(halves, halves.swap_lanes(4));
-    add(quads, quads.swap_lanes(1))
+pub fn quantize_groups<S: Simd, const RUNS: usize>(
+    simd: S,
+    groups: &[[Lanes; RUNS]],
+    mut store_group: impl FnMut(usize, Input<RUNS>),
+) {
+    // Two loops have shorter dependency chains than one, so the CPU overlaps more groups.
+    for (chunk_index, groups) in groups.chunks(LANE_COUNT).enumerate() {
+        let mut bounds = [1.0; LANE_COUNT];
+        for (values, result) in groups.iter().zip(&mut bounds) {
+            let (mut bound, mut set_bound) = (simd.splat(MIN_MAGNITUDE), simd.splat(0.0));
+            for lanes in values {
+                let value = simd.load(lanes);
+                let (magnitude, pair) = (simd.abs(value), simd.abs(value + value.swap_lanes(1)));
+                bound = bound.max_integers(magnitude.max_integers(pair));
+                set_bound = set_bound.max_integers(sum_sets!(magnitude, add));
+            }
+            *result = combine_bounds(simd, bound, set_bound);
+        }
+        for (index, (values, bound)) in groups.iter().zip(bounds).enumerate() {
+            let (mut group, mut set_sums, mut sum) = (Input::ZERO, [[0; 2]; RUNS], 0);
+            let integers = group.round_values(simd, values, bound);
+            for run in 0..RUNS {
+                let lanes = sum_sets!(integers[run], add_integers).to_lanes();
+                set_sums[run] = [lanes[0].to_bits() as i16, lanes[2].to_bits() as i16];
+                let run_sum = i32::from(set_sums[run][0]) + i32::from(set_sums[run][1]);
+                group.run_sums[run] = run_sum as f32 * group.scale;
+                sum += run_sum;
+            }
+            group.sum = sum as f32 * group.scale;
+            group.corrections = simd.compute_corrections(set_sums);
+            store_group(chunk_index * LANE_COUNT + index, group);
+        }
+    }
+}
+
+/// Quantizes at most 4 groups for `Encoding::Signed`. No value may be negative.
+#[inline(always)]
+pub fn quantize_probabilities<S: Simd, const RUNS: usize>(
+    simd: S,
+    groups: &[[Lanes; RUNS]],
+    output: &mut [Input<RUNS>],
+) {
+    let mut bounds = [1.0; 4];
+    for (values, result) in groups.iter().zip(&mut bounds) {
+        let mut bound = simd.splat(MIN_MAGNITUDE);
+        for lanes in values {
+            bound = bound.max_integers(simd.load(lanes));
+        }
+        *result = combine_bounds(simd, bound, sum_sets!(bound, add));
+    }
+    for ((values, bound), group) in groups.iter().zip(bounds).zip(output) {
+        group.round_values(simd, values, bound);
+    }
+}
+
+/// Returns the magnitude that becomes 127.
+#[inline(always)]
+fn combine_bounds<S: Simd>(simd: S, bound: S::Vector, set_bound: S::Vector) -> f32 {
+    let bound = bound.max_integers(set_bound * simd.splat(SET_WEIGHT));
+    reduce_lanes!(bound, max_integers).to_lanes()[0]
 }
 
 impl<const RUNS: usize> Input<RUNS> {
@@ -51,74 +120,22 @@ impl<const RUNS: usize> Input<RUNS> {
         bytemuck::cast(self.runs[run].as_chunks::<4>().0[quad])
     }
 
-    /// A value that is not finite makes the scale not finite, and thereby every product.
-    #[inline(always)]
-    pub fn set_values<S: Simd>(&mut self, simd: S, values: [S::Vector; RUNS]) {
-        let (mut bound, mut set_bound) = (simd.splat(MIN_MAGNITUDE), simd.splat(0.0));
-        for value in values {
-            let (magnitude, pair) = (simd.abs(value), simd.abs(value + value.swap_lanes(1)));
-            bound = bound.max_integers(magnitude.max_integers(pair));
-            set_bound = set_bound.max_integers(sum_sets(
-                magnitude,
-                #[inline(always)]
-                |a, b| a + b,
-            ));
-        }
-        let integers = self.round_values(simd, values, bound, set_bound);
-        let (mut set_sums, mut sum) = ([[0; 2]; RUNS], 0);
-        for run in 0..RUNS {
-            let lanes = sum_sets(
-                integers[run],
-                #[inline(always)]
-                |a, b| a.add_integers(b),
-            )
-            .to_lanes();
-            set_sums[run] = [lanes[0].to_bits() as i16, lanes[2].to_bits() as i16];
-            let run_sum = i32::from(set_sums[run][0]) + i32::from(set_sums[run][1]);
-            self.run_sums[run] = run_sum as f32 * self.scale;
-            sum += run_sum;
-        }
-        self.sum = sum as f32 * self.scale;
-        self.corrections = simd.compute_corrections(set_sums);
-    }
-
-    /// For `Encoding::Signed`. No value may be negative.
-    #[inline(always)]
-    pub fn set_probabilities<S: Simd>(&mut self, simd: S, values: [S::Vector; RUNS]) {
-        let mut bound = simd.splat(MIN_MAGNITUDE);
-        for value in values {
-            bound = bound.max_integers(value);
-        }
-        self.round_values(
-            simd,
-            values,
-            bound,
-            sum_sets(
-                bound,
-                #[inline(always)]
-                |a, b| a + b,
-            ),
-        );
-    }
-
     /// Returns the integers in the low 16 bits of each lane.
     #[inline(always)]
     fn round_values<S: Simd>(
         &mut self,
         simd: S,
-        mut values: [S::Vector; RUNS],
-        bound: S::Vector,
-        set_bound: S::Vector,
+        values: &[Lanes; RUNS],
+        bound: f32,
     ) -> [S::Vector; RUNS] {
-        let bound = bound.max_integers(set_bound * simd.splat(SET_WEIGHT));
-        let bound = reduce_lanes!(bound, max_integers).to_lanes()[0];
         self.scale = bound * (1.0 / 127.0);
-        let inverse = simd.splat(127.0 / bound);
+        let (inverse, mut integers) =
+            (simd.splat(127.0 / bound), [simd.splat(ROUNDING_BIAS); RUNS]);
         for run in 0..RUNS {
-            values[run] = values[run].mul_add(inverse, simd.splat(ROUNDING_BIAS));
-            self.runs[run] = values[run].narrow_to_bytes();
+            integers[run] = simd.load(&values[run]).mul_add(inverse, integers[run]);
+            self.runs[run] = integers[run].narrow_to_bytes();
         }
-        values
+        integers
     }
 }
 
@@ -129,7 +146,7 @@ mod tests {
 
     use super::*;
     use crate::InstructionSet;
-    use crate::simd::{BYTE_BIAS, Encoding, Lanes, Line};
+    use crate::simd::{BYTE_BIAS, Encoding, Line};
 
     fn multiply_run<S: Simd>(
         simd: S,
@@ -139,8 +156,12 @@ mod tests {
     ) -> ([i8; 16], [i32; 16]) {
         let (mut input, mut sums) = (Input::<1>::ZERO, [[simd.splat(0.0)]]);
         match encoding {
-            Encoding::Signed => input.set_probabilities(simd, [simd.abs(simd.load(values))]),
-            _ => input.set_values(simd, [simd.load(values)]),
+            Encoding::Signed => quantize_probabilities(
+                simd,
+                &[[values.map(f32::abs)]],
+                std::slice::from_mut(&mut input),
+            ),
+            _ => quantize_groups(simd, &[[*values]], |_, group| input = group),
         }
         simd.add_products(
             &mut sums,

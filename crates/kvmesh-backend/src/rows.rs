@@ -5,6 +5,7 @@ use std::ops::Add;
 
 use crate::math::{multiply_by_sigmoid, reduce_lanes};
 use crate::matrix::Activations;
+use crate::quantize::quantize_groups;
 use crate::simd::{LANE_COUNT, Lanes, Simd, Vector};
 
 /// A vector that is shorter than the row, such as a head's, repeats.
@@ -87,9 +88,12 @@ pub fn add_row<S: Simd>(simd: S, row: &mut [Lanes], addends: &[Lanes]) {
 
 #[inline(always)]
 pub fn quantize_row<S: Simd>(simd: S, row: &[Lanes], output: &mut [Activations]) {
-    for ([low, high], group) in row.as_chunks().0.iter().zip(output) {
-        group.set_values(simd, [simd.load(low), simd.load(high)]);
-    }
+    quantize_groups(
+        simd,
+        row.as_chunks().0,
+        #[inline(always)]
+        |index, group| output[index] = group,
+    );
 }
 
 /// Whether no magnitude exceeds `limit`, and no value is NaN.
