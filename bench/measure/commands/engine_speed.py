@@ -1,7 +1,8 @@
 """Compare one box with llama-server through HTTP: cold prompts, warm questions, decoding and tool calls.
 
 Needs scripts/get-model.sh and `cargo build --release`. Run it under `taskset`. Each round has new
-texts, and alternates between the servers case by case. Prints medians and ranges.
+texts, and alternates between the servers case by case. llama-server runs with and without flash
+attention, and each case is compared with the faster median. Prints medians and ranges in ms.
 """
 
 import argparse
@@ -11,11 +12,12 @@ import random
 import socket
 import statistics
 import subprocess
+import sys
 import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -32,7 +34,8 @@ from bench.harness.real_model import create_request, create_system_text
 
 CONTEXT_TOKENS = 8192
 # Lets a server finish its work after an answer, such as saving blocks.
-IDLE_TIME_S = 0.7
+IDLE_TIME_S = 0.4
+PEER_SETTINGS = [["--flash-attn", "on"], ["--flash-attn", "off", "--ubatch-size", "128"]]
 TOPICS = ["winter", "summer", "parties", "repairs", "visitors", "children", "music", "cooking", "pets"]
 ROOMS = ["Kitchen", "Bedroom", "Hall", "Study", "Bathroom", "Balcony"]
 DEVICES = ["Ceiling Light", "Reading Lamp", "Fan", "Heater", "Blinds", "Speaker"]
@@ -54,6 +57,9 @@ TOOLS: dict[str, tuple[dict[str, Any], str]] = {
     "start_vacuum": ({"room": STRING}, "Vacuum the {room}."),
 }
 
+# By case: each sample's times in ms, for each llama-server and then the box.
+Samples = dict[str, list[list[float]]]
+
 
 @contextmanager
 def run_box(arguments: argparse.Namespace) -> Iterator[str]:
@@ -69,11 +75,11 @@ def run_box(arguments: argparse.Namespace) -> Iterator[str]:
 
 
 @contextmanager
-def run_llama_server(arguments: argparse.Namespace) -> Iterator[str]:
+def run_llama_server(arguments: argparse.Namespace, settings: list[str]) -> Iterator[str]:
     with socket.create_server(("127.0.0.1", 0)) as reservation:
         port = reservation.getsockname()[1]
     command = [arguments.llama_server, "-m", arguments.model, "-t", arguments.threads, "-c", CONTEXT_TOKENS]
-    command += ["--port", port, "--parallel", 1, "--cache-ram", 0, "--flash-attn", arguments.flash_attention]
+    command += ["--port", port, "--parallel", 1, "--cache-ram", 0, *settings]
     url = f"http://127.0.0.1:{port}"
     with run_process(list(map(str, command)), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as server:
         wait_until(lambda: server.poll() is not None or read_url(f"{url}/health"), "llama-server is ready")
@@ -107,10 +113,27 @@ def format_samples(values: list[float]) -> str:
     return f"{statistics.median(values):.4g} ({min(values):.4g} to {max(values):.4g})"
 
 
+def measure_case(name: str, request: dict[str, Any], urls: list[str], samples: Samples) -> None:
+    answers = []
+    for url in urls:
+        answers.append(send_chat(url, request))
+        time.sleep(IDLE_TIME_S)
+    counts = [answer.usage_chunk["usage"]["completion_tokens"] for answer in answers]
+    print(json.dumps([name, counts, [round(answer.total_s, 3) for answer in answers]]), file=sys.stderr)
+    if name.startswith(("Prefill", "Question")):
+        samples[name].append([1000 * answer.first_token_s for answer in answers])
+        if min(counts) > 8:
+            decode_times_s = [answer.total_s - answer.first_token_s for answer in answers]
+            token_times_ms = [1000 * time_s / (count - 1) for time_s, count in zip(decode_times_s, counts, strict=True)]
+            samples[f"Decode at {name.split()[-1]}"].append(token_times_ms)
+    # Calls of different lengths are not comparable.
+    elif name and max(counts) - min(counts) <= 1:
+        samples[name].append([1000 * answer.total_s for answer in answers])
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--llama-server", default="llama-server", help="the executable")
-    parser.add_argument("--flash-attention", default="on", help="llama-server's --flash-attn")
     parser.add_argument("--binary", type=Path, default=BINARY_DIRECTORY / "kvmesh")
     parser.add_argument("--model", type=Path, default=MODEL_PATH)
     parser.add_argument("--threads", type=int, default=min(4, len(os.sched_getaffinity(0))))
@@ -118,28 +141,17 @@ def main() -> None:
     parser.add_argument("--tools", action="store_true", help="also time complete tool calls")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3], help="one round each")
     arguments = parser.parse_args()
-    # By case and server, in ms.
-    samples: dict[str, tuple[list[float], list[float]]] = defaultdict(lambda: ([], []))
-    with run_llama_server(arguments) as peer_url, run_box(arguments) as box_url:
+    samples: Samples = defaultdict(list)
+    with ExitStack() as exit_stack:
+        servers = [*(run_llama_server(arguments, settings) for settings in PEER_SETTINGS), run_box(arguments)]
+        urls = [exit_stack.enter_context(server) for server in servers]
         for seed in arguments.seeds:
             cases = [case for token_count in arguments.tokens for case in list_text_cases(seed, token_count)]
             for name, request in cases + (list(list_tool_cases(seed)) if arguments.tools else []):
-                answers = []
-                for url in (peer_url, box_url):
-                    answers.append(send_chat(url, request))
-                    time.sleep(IDLE_TIME_S)
-                counts = [answer.usage_chunk["usage"]["completion_tokens"] for answer in answers]
-                print(json.dumps([name, counts, [round(answer.total_s, 3) for answer in answers]]), flush=True)
-                for index, (answer, count) in enumerate(zip(answers, counts, strict=True)):
-                    if name.startswith(("Prefill", "Question")):
-                        samples[name][index].append(1000 * answer.first_token_s)
-                        if min(counts) > 8:
-                            token_s = (answer.total_s - answer.first_token_s) / (count - 1)
-                            samples[f"Decode at {name.split()[-1]}"][index].append(1000 * token_s)
-                    # Calls of different lengths are not comparable.
-                    elif name and abs(counts[0] - counts[1]) <= 1:
-                        samples[name][index].append(1000 * answer.total_s)
+                measure_case(name, request, urls, samples)
     print("| Case | Samples | llama-server (ms) | kvmesh (ms) | Ratio |\n| --- | --- | --- | --- | --- |")
-    for name, (peer_ms, box_ms) in sorted(samples.items()):
+    for name, rows in sorted(samples.items()):
+        *peer_columns, box_ms = map(list, zip(*rows, strict=True))
+        peer_ms = min(peer_columns, key=statistics.median)
         ratios = [peer / box for peer, box in zip(peer_ms, box_ms, strict=True)]
         print(f"| {name} | {len(ratios)} | {' | '.join(map(format_samples, (peer_ms, box_ms, ratios)))} |")
