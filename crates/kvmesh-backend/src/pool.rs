@@ -232,6 +232,29 @@ mod tests {
         assert_eq!(counts, std::array::from_fn(|index| 2000 * index));
     }
 
+    /// H42: another process can keep a worker from running.
+    #[test]
+    fn a_job_does_not_wait_for_a_worker_that_never_runs() {
+        let (mut pool, mut counts) = (Pool::new(2), [0; 9]);
+        pool.workers.push(thread::spawn(|| ()));
+        pool.for_each_item(&mut counts, |_, count| *count += 1);
+        assert_eq!(counts, [1; 9]);
+    }
+
+    #[test]
+    fn idle_workers_sleep() {
+        let mut pool = Pool::new(3);
+        pool.run_tasks(5, &|_| ());
+        let start = Instant::now();
+        while pool.shared.job_started.sleeper_count.load(SeqCst) < 2 {
+            assert!(
+                start.elapsed() < Duration::from_secs(60),
+                "a worker still polls"
+            );
+            thread::sleep(SPIN_DURATION);
+        }
+    }
+
     #[test]
     fn a_panic_on_any_thread_reaches_the_caller() {
         let (mut pool, barrier) = (Pool::new(3), Barrier::new(3));

@@ -1,22 +1,24 @@
-//! x86-64 with AVX2, FMA and F16C.
+//! x86-64 with AVX2, FMA and F16C, and its extension AVX-VNNI, as in an Intel N100.
 
 use std::arch::x86_64::*;
 use std::ops::{Add, Div, Mul, Sub};
 
+use super::vnni::{add_dot_products, compute_corrections};
 use super::{Encoding, LANE_COUNT, Lanes, Line, Simd, Vector};
 use crate::quantize::Input;
 
 #[derive(Clone, Copy)]
-pub struct Avx2(());
+pub struct Avx2<const HAS_VNNI: bool>(());
 
 #[derive(Clone, Copy)]
 pub struct Avx2Vector([__m256; 2]);
 
-impl Avx2 {
+impl<const HAS_VNNI: bool> Avx2<HAS_VNNI> {
     pub fn detect() -> Option<Self> {
         let is_supported = is_x86_feature_detected!("avx2")
             && is_x86_feature_detected!("fma")
-            && is_x86_feature_detected!("f16c");
+            && is_x86_feature_detected!("f16c")
+            && (!HAS_VNNI || is_x86_feature_detected!("avxvnni"));
         is_supported.then_some(Self(()))
     }
 }
@@ -102,9 +104,9 @@ impl Vector for Avx2Vector {
     }
 }
 
-impl Simd for Avx2 {
+impl<const HAS_VNNI: bool> Simd for Avx2<HAS_VNNI> {
     type Vector = Avx2Vector;
-    const TILE_TOKENS: usize = 4;
+    const TILE_TOKENS: usize = if HAS_VNNI { 6 } else { 4 };
     const HAS_WIDE_TILES: bool = false;
 
     #[inline(always)]
@@ -114,8 +116,19 @@ impl Simd for Avx2 {
         fn call_function<T>(function: impl FnOnce() -> T) -> T {
             function()
         }
+        #[inline(never)]
+        #[target_feature(enable = "avx2,fma,f16c,avxvnni")]
+        fn call_function_with_vnni<T>(function: impl FnOnce() -> T) -> T {
+            function()
+        }
         // SAFETY: `detect` has checked the features.
-        unsafe { call_function(function) }
+        unsafe {
+            if HAS_VNNI {
+                call_function_with_vnni(function)
+            } else {
+                call_function(function)
+            }
+        }
     }
 
     #[inline(always)]
@@ -140,7 +153,7 @@ impl Simd for Avx2 {
         Avx2Vector(unsafe { [_mm256_cvtph_ps(low), _mm256_cvtph_ps(high)] })
     }
 
-    /// Each 16-bit lane accumulates one set of `Input`, whose bounds exclude saturation and overflow.
+    /// Without VNNI, each 16-bit lane accumulates one set of `Input`, whose bounds exclude saturation and overflow.
     #[inline(always)]
     fn add_products<const RUNS: usize, const PANELS: usize, const TOKENS: usize>(
         self,
@@ -150,6 +163,28 @@ impl Simd for Avx2 {
         inputs: [&Input<RUNS>; TOKENS],
         run: usize,
     ) {
+        if HAS_VNNI {
+            return add_dot_products(
+                self,
+                sums,
+                encoding,
+                load_quad,
+                inputs,
+                run,
+                #[inline(always)]
+                |mut sum, unsigned, signed| {
+                    for half in 0..2 {
+                        let (unsigned, signed) =
+                            (as_integers(unsigned.0[half]), as_integers(signed.0[half]));
+                        // SAFETY: `detect` has checked the features.
+                        sum.0[half] = as_floats(unsafe {
+                            _mm256_dpbusd_avx_epi32(as_integers(sum.0[half]), unsigned, signed)
+                        });
+                    }
+                    sum
+                },
+            );
+        }
         // SAFETY: `detect` has checked the features.
         unsafe {
             unroll!(panel < PANELS, {
@@ -186,6 +221,9 @@ impl Simd for Avx2 {
 
     #[inline(always)]
     fn compute_corrections<const RUNS: usize>(self, set_sums: [[i16; 2]; RUNS]) -> [i32; RUNS] {
+        if HAS_VNNI {
+            return compute_corrections(set_sums);
+        }
         let mut corrections = [0; RUNS];
         for run in 0..RUNS {
             let [even, odd] = set_sums[run];

@@ -3,6 +3,7 @@
 use std::arch::x86_64::*;
 use std::ops::{Add, Div, Mul, Sub};
 
+use super::vnni::{add_dot_products, compute_corrections};
 use super::{Encoding, LANE_COUNT, Lanes, Line, Simd, Vector};
 use crate::quantize::Input;
 
@@ -118,41 +119,27 @@ impl Simd for Avx512 {
         inputs: [&Input<RUNS>; TOKENS],
         run: usize,
     ) {
-        if run == 0 && encoding == Encoding::Biased {
-            for token in 0..TOKENS {
-                let correction = self.splat_bits(inputs[token].corrections[0] as u32);
-                for sum in &mut sums[token] {
-                    *sum = sum.add_integers(correction);
-                }
-            }
-        }
-        unroll!(quad < 4, {
-            let mut codes = [self.splat(0.0); PANELS];
-            unroll!(panel < PANELS, { codes[panel] = load_quad(panel, quad) });
-            for token in 0..TOKENS {
+        add_dot_products(
+            self,
+            sums,
+            encoding,
+            load_quad,
+            inputs,
+            run,
+            #[inline(always)]
+            |sum, unsigned, signed| {
+                let (unsigned, signed) = (as_integers(unsigned.0[0]), as_integers(signed.0[0]));
                 // SAFETY: `detect` has checked the features.
-                unsafe {
-                    let input = _mm512_set1_epi32(inputs[token].get_quad(run, quad));
-                    for panel in 0..PANELS {
-                        let ([sum], [codes]) = (&mut sums[token][panel].0, codes[panel].0);
-                        let (unsigned, signed) = match encoding {
-                            Encoding::Signed => (input, as_integers(codes)),
-                            _ => (as_integers(codes), input),
-                        };
-                        *sum = as_floats(_mm512_dpbusd_epi32(as_integers(*sum), unsigned, signed));
-                    }
-                }
-            }
-        });
+                Avx512Vector([as_floats(unsafe {
+                    _mm512_dpbusd_epi32(as_integers(sum.0[0]), unsigned, signed)
+                })])
+            },
+        );
     }
 
     #[inline(always)]
     fn compute_corrections<const RUNS: usize>(self, set_sums: [[i16; 2]; RUNS]) -> [i32; RUNS] {
-        let mut corrections = [0; RUNS];
-        for [even, odd] in set_sums {
-            corrections[0] -= 128 * (i32::from(even) + i32::from(odd));
-        }
-        corrections
+        compute_corrections(set_sums)
     }
 
     #[inline(always)]

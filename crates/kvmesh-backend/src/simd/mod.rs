@@ -27,6 +27,8 @@ macro_rules! dispatch {
             #[cfg(target_arch = "x86_64")]
             $crate::simd::Variant::Avx2($simd) => $body,
             #[cfg(target_arch = "x86_64")]
+            $crate::simd::Variant::AvxVnni($simd) => $body,
+            #[cfg(target_arch = "x86_64")]
             $crate::simd::Variant::Avx512($simd) => $body,
             #[cfg(target_arch = "aarch64")]
             $crate::simd::Variant::Neon($simd) => $body,
@@ -88,6 +90,8 @@ mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod scalar;
+#[cfg(target_arch = "x86_64")]
+mod vnni;
 
 use std::ops::{Add, Div, Mul, Sub};
 
@@ -214,7 +218,9 @@ pub trait Simd: Copy + Send + Sync {
 pub(crate) enum Variant {
     Scalar(scalar::Scalar),
     #[cfg(target_arch = "x86_64")]
-    Avx2(avx2::Avx2),
+    Avx2(avx2::Avx2<false>),
+    #[cfg(target_arch = "x86_64")]
+    AvxVnni(avx2::Avx2<true>),
     #[cfg(target_arch = "x86_64")]
     Avx512(avx512::Avx512),
     #[cfg(target_arch = "aarch64")]
@@ -241,6 +247,8 @@ impl InstructionSet {
             (Some(Variant::Scalar(scalar::Scalar)), "scalar"),
             #[cfg(target_arch = "x86_64")]
             (avx2::Avx2::detect().map(Variant::Avx2), "avx2"),
+            #[cfg(target_arch = "x86_64")]
+            (avx2::Avx2::detect().map(Variant::AvxVnni), "avx-vnni"),
             #[cfg(target_arch = "x86_64")]
             (avx512::Avx512::detect().map(Variant::Avx512), "avx512"),
             #[cfg(target_arch = "aarch64")]
