@@ -41,6 +41,7 @@ pub use crate::context_length::{MIN_DEFAULT_CONTEXT_TOKENS, has_small_memory};
 use crate::context_length::{
     read_memory_limit_bytes, select_context_tokens, select_max_fetched_bytes,
 };
+pub use crate::draft::JsonPredictor;
 use crate::ffi::Weights;
 use crate::model_files::hash_model_files;
 pub use crate::model_files::list_model_files;

@@ -1,4 +1,4 @@
-//! A client's schema and a model's output through the grammar.
+//! A client's schema and a model's output through the grammar and the drafts' predictor.
 
 use kvmesh_core::Token;
 use kvmesh_engine::{EngineError, OutputFormat};
@@ -63,6 +63,11 @@ pub fn check_grammar(input: &[u8]) {
         return;
     };
     let output = parts.next().unwrap_or_default();
+    for length in 0..=output.len().min(256) {
+        let draft =
+            kvmesh_llama::JsonPredictor::new(input, &output[..length]).predict_value(&schema);
+        assert!(draft.len() < 128, "a draft of {} bytes", draft.len());
+    }
     let mut model = ReplayedModel {
         output: output.iter(),
         choice_count: 0,

@@ -12,6 +12,8 @@ const MAX_DEPTH: usize = 16;
 const MAX_ALTERNATIVES: usize = 256;
 /// Of a string that quotes the prompt.
 const MAX_QUOTATION_BYTES: usize = 48;
+/// Of all alternatives that one prediction compares. A long answer with a large schema gets no draft.
+const MAX_COMPARED_BYTES: usize = 1 << 20;
 
 /// A possible text, and its relative probability.
 type Alternative = (Vec<u8>, f32);
@@ -25,6 +27,7 @@ pub struct JsonPredictor<'a> {
     position: usize,
     /// That all predicted bytes are right.
     probability: f32,
+    compared_bytes: usize,
 }
 
 impl<'a> JsonPredictor<'a> {
@@ -35,6 +38,7 @@ impl<'a> JsonPredictor<'a> {
             written_length: written.len(),
             position: 0,
             probability: 1.0,
+            compared_bytes: 0,
         }
     }
 
@@ -232,6 +236,13 @@ impl<'a> JsonPredictor<'a> {
     /// Returns the index of the first alternative that the text has at the position, after it has
     /// extended the text as needed. Without one, the position stays.
     fn follow_alternatives(&mut self, alternatives: &[Alternative]) -> Option<usize> {
+        let sizes = alternatives
+            .iter()
+            .map(|(text, _)| size_of::<Alternative>() + text.len());
+        self.compared_bytes += sizes.sum::<usize>();
+        if self.compared_bytes > MAX_COMPARED_BYTES {
+            return None;
+        }
         loop {
             let rest = &self.text[self.position..];
             if let Some(index) = (alternatives.iter()).position(|(text, _)| rest.starts_with(text))

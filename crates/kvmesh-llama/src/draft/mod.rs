@@ -10,7 +10,7 @@ use kvmesh_engine::{OutputFormat, Sampling, ToolCall, ToolSchema};
 use memchr::memmem;
 use serde_json::Value;
 
-use self::json::JsonPredictor;
+pub use self::json::JsonPredictor;
 use crate::ffi::Weights;
 
 /// Bounds the memory of the logits, and the time until an answer can be interrupted.

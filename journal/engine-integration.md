@@ -1,0 +1,27 @@
+# The engine on our own backend
+
+**Problem.** llama.cpp's results depend on the batch and the CPU. The engine therefore padded batches, avoided the fastest kernels, computed each answer again, and gave x86-64 and ARM different fingerprints.
+
+## Decisions
+
+- **One session, two sequences.** `LlamaSession` has the tokens, the sampler and the draft. `ExactSequence` runs on our backend, and `FallbackSequence` on llama.cpp's.
+- **The fallback has one mode,** fixed batches of 32 tokens with uncoded state. That mode existed for Q4 weights, and needs no knowledge of llama.cpp's kernels.
+  Keeping any-position reuse for rejected models would have kept the padding, the audit of summation orders, the SDOT kernel with its linker `--wrap`, and a second connection of the codec: about 800 lines.
+- **Reuse in whole slices.** A token attends to its own slice unrounded, so a partial slice has no coded form. The options for a text that ends inside a slice:
+
+  | Option | Cost for a mean of 8 tokens on the reference box |
+  | --- | --- |
+  | Store and send their unrounded rows | 120 KB or more, or 0.12 to 0.5 s on the link |
+  | Round each token at once | Nothing, but the KL divergence was 0.0117 instead of 0.0076, and each generated token pays for the codec |
+  | Let the engine hide it, and report the tokens as cached | The same time as below, and a wrong `cached_tokens` |
+  | **Compute them again** | 0.08 s |
+
+  The node already supported an alignment. With 16 in the stand-in, 31 of its 193 tests failed, but none by a panic of the node or a wrong answer. The failures that I read count tokens exactly or derive keys themselves.
+  One opt-in privacy test (pasted templates) saw a job end 0.3 s apart, against a limit of 0.1 s. Its cause was not traced.
+- **One checkpoint.** Those 8 tokens are a third of a warm question. So the sequence remembers the unrounded rows of the one slice in which the last truncation fell. From the second question on, a repeated system text costs nothing.
+  The node still decides which tokens a prompt may reuse, so the checkpoint adds no timing channel between private and shared text.
+- **Snapshots and decoded blocks share the state's immutable slices,** instead of copying them. Their limits stay in bytes, and so hold twice the tokens.
+- **Our own samplers.** llama.cpp's use the C library's `expf`, an unstable sort and the C++ library's distributions. Ours use the `libm` crate, a total order and BLAKE3's output stream.
+- **The check at load time** has 69 tokens instead of 3 times 128 and imports. It no longer decides anything for our backend, but its digest stays in the fingerprint: a CPU that computes wrongly shares nothing.
+- **`calibrate` anchors on llama.cpp.** It used to scale each model's `f16` prefill to 43 tokens/s, which would hide any gain and make all models equally fast.
+  It now times SmolLM2-135M on llama.cpp's backend with the settings of 0.7.0, alternately with the subject on AVX2.
