@@ -37,7 +37,7 @@ impl Change {
     /// Whether it only revokes boxes or closes invitations.
     pub fn is_revocation(&self) -> bool {
         let mut keys = self.entries.iter().map(|entry| entry.body().key);
-        !self.records.is_empty() && keys.all(|key| matches!(key, Key::KeptNames(_)))
+        !self.records.is_empty() && keys.all(|key| matches!(key, Key::KeptNames(_) | Key::Zone(_)))
     }
 }
 

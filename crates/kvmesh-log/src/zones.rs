@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::{KeyPair, NodeId, PublicKey};
+use kvmesh_records::Member;
 use serde::{Deserialize, Serialize};
 
 use crate::{BlobRef, Entry, EntryBody, EntryError, EntryId, Key, Register, Value, ZoneId};
@@ -67,6 +68,24 @@ impl Zone {
         self.gateways.iter().filter_map(|gateway| gateway.id)
     }
 
+    pub fn list_addresses(&self) -> Vec<SocketAddr> {
+        self.gateways
+            .iter()
+            .map(|gateway| gateway.address)
+            .collect()
+    }
+
+    /// Lists the one of `members` that has each gateway's address, unless a box is listed there.
+    pub fn assign_members(&mut self, members: &[Arc<Member>]) {
+        for gateway in &mut self.gateways {
+            let is_at_address = |member: &&Arc<Member>| {
+                member.address == gateway.address && !self.excluded_ids.contains(&member.id)
+            };
+            let id = members.iter().find(is_at_address).map(|member| member.id);
+            gateway.id = gateway.id.or(id);
+        }
+    }
+
     /// Whether the box `id` may send requests to other zones.
     pub fn has_gateway(&self, id: &NodeId) -> bool {
         self.iter_gateway_ids().any(|other| other == *id)
@@ -105,7 +124,7 @@ impl Zone {
     }
 
     pub(crate) fn validate(&self, id: ZoneId) -> Result<(), EntryError> {
-        validate_zone_name(&self.name)?;
+        validate_zone_name(&self.name).map_err(EntryError::Invalid)?;
         if self.gateways.len() > MAX_GATEWAY_COUNT {
             return Err(EntryError::Invalid(format!(
                 "the zone {:?} has {} gateways; the limit is {MAX_GATEWAY_COUNT}",
@@ -130,14 +149,14 @@ fn push_id(ids: &mut Vec<PublicKey>, id: PublicKey) {
     }
 }
 
-pub fn validate_zone_name(name: &str) -> Result<(), EntryError> {
+pub fn validate_zone_name(name: &str) -> Result<(), String> {
     let is_valid = (1..=MAX_ZONE_NAME_BYTES).contains(&name.len())
         && name.starts_with(char::is_alphanumeric)
         && (name.chars()).all(|character| character.is_alphanumeric() || "-_.".contains(character));
     is_valid.then_some(()).ok_or_else(|| {
-        EntryError::Invalid(format!(
+        format!(
             "the zone name {name:?} must have 1 to {MAX_ZONE_NAME_BYTES} bytes of letters, digits, '-', '_' or '.', and start with a letter or digit"
-        ))
+        )
     })
 }
 

@@ -33,6 +33,7 @@ pub use record::{
 };
 pub use record_file::commit_record_file;
 pub use record_set::{REPLICA_COUNT, RecordSet};
+pub use seed_members::SEED_MEMBERS_PATH;
 pub use storage::{Storage, format_segment_path};
 pub use topic::{CONTEXT_SIZE_SLOT, MemberTopic, RecordKey, SetKind, Topic, Urgency};
 pub use view::{MeshView, SignedChange, encode_view};

@@ -14,7 +14,7 @@ use crate::record_file::{commit_record_file, decode_record_file};
 use crate::record_set::{REPLICA_COUNT, RecordSet};
 use crate::topic::Topic;
 
-const SEED_MEMBERS_PATH: &str = "identity/seed-members";
+pub const SEED_MEMBERS_PATH: &str = "identity/seed-members";
 
 /// The membership records of a few other boxes, kept beside the box's key. Without its other
 /// records, the box still knows that it needs a quorum, and whom to sync with.

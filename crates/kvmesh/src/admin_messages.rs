@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::status::site::GatewayTokens;
+
 pub const BUILDING_PATH: &str = "/admin/building";
 pub const GRANT_PATH: &str = "/admin/grant";
 pub const COMMAND_PATH: &str = "/admin/mesh/command";
@@ -9,6 +11,12 @@ pub const PREVIEW_PATH: &str = "/admin/mesh/preview";
 pub const PROFILE_PREVIEW_PATH: &str = "/admin/clients/preview";
 pub const RECORDING_PATH: &str = "/admin/clients/recording";
 pub const MAX_RECORDING_DURATION_S: u32 = 3600;
+
+#[derive(Serialize, Deserialize)]
+pub struct GrantRequest {
+    #[serde(default)]
+    pub gateway_tokens: GatewayTokens,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct CommandMessage {

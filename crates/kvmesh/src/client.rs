@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, bail};
 use clap::Args;
 use kvmesh_core::identity::NodeId;
+use kvmesh_net::operator::Route;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
@@ -59,6 +60,8 @@ pub struct Client {
     pub token: Option<String>,
     /// The enrolled key that has signed the certificate. `None` without TLS.
     pub box_id: Option<NodeId>,
+    /// If set, a gateway of another zone answers the operator's requests.
+    pub route: Option<Route>,
     agent: Agent,
     connector: PinningConnector,
 }
@@ -136,6 +139,7 @@ impl Client {
             url: url.trim_end_matches('/').to_owned(),
             token,
             box_id: None,
+            route: None,
             agent: Agent::with_parts(config, connectors, DefaultResolver::default()),
             connector,
         }

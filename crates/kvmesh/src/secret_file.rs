@@ -16,7 +16,9 @@ use crate::text_file::read_text_file;
 
 pub const KEY_HEADER: &str = "kvmesh-operator-key-1";
 pub const INVITATION_HEADER: &str = "kvmesh-invitation-1";
-pub const SECRET_HEADERS: [&str; 2] = [KEY_HEADER, INVITATION_HEADER];
+/// Of an invitation to any zone but the first.
+pub const ZONE_INVITATION_HEADER: &str = "kvmesh-zone-invitation-1";
+pub const SECRET_HEADERS: [&str; 3] = [KEY_HEADER, INVITATION_HEADER, ZONE_INVITATION_HEADER];
 const MAX_SECRET_FILE_BYTES: u64 = 16 << 10;
 const CHECKSUM_BYTES: usize = 4;
 
@@ -45,6 +47,12 @@ pub fn write_secret_file(path: &Path, header: &str, value: &impl Serialize) -> a
         fill_file().inspect_err(|_| drop(std::fs::remove_file(path)))
     };
     write().with_context(|| format!("cannot create {}", path.display()))
+}
+
+pub fn has_header(path: &Path, header: &str) -> anyhow::Result<bool> {
+    Ok(read_text_file(path, MAX_SECRET_FILE_BYTES)?
+        .trim()
+        .starts_with(header))
 }
 
 pub fn read_secret_file<T: DeserializeOwned>(path: &Path, header: &str) -> anyhow::Result<T> {

@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use clap::Args;
-use serde_json::json;
+use kvmesh_core::identity::NodeId;
 
-use crate::admin_messages::{BUILDING_PATH, GRANT_PATH};
+use crate::admin_messages::{BUILDING_PATH, GRANT_PATH, GrantRequest};
 use crate::client::{Client, ClientOptions};
 use crate::operator::{KeyOptions, check_operator};
 use crate::status::building::BuildingStatus;
@@ -40,14 +40,19 @@ impl ViewerOptions {
                 reason = "the operator's clock; see PollGrant"
             )]
             let serial_number = jiff::Timestamp::now().as_microsecond();
-            anyhow::Ok(Grant::create_token(
-                operator.key_pair(),
-                &membership.id,
-                status.session_id,
-                serial_number,
+            let create_token = |id: &NodeId, session_id| {
+                Grant::create_token(operator.key_pair(), id, session_id, serial_number)
+            };
+            let gateway_ids = membership.other_gateway_ids.iter();
+            let gateway_tokens = gateway_ids
+                .map(|id| (*id, create_token(id, None)))
+                .collect();
+            anyhow::Ok((
+                create_token(&membership.id, status.session_id),
+                GrantRequest { gateway_tokens },
             ))
         };
-        let token = match create_token() {
+        let (token, request) = match create_token() {
             // Residents have no key at the default path.
             Err(error) if self.key_options.operator_key.is_none() => {
                 if self.key_options.get_path().is_ok_and(|path| path.exists()) {
@@ -63,7 +68,7 @@ impl ViewerOptions {
         };
         client.token = Some(token);
         // The grant's lifetime starts now, even if nobody opens the link.
-        client.post_json(GRANT_PATH, &json!({})).with_context(|| {
+        client.post_json(GRANT_PATH, &request).with_context(|| {
             format!(
                 "the box, which runs kvmesh {}, refused the operator's grant (upgrade it if it is older than {})",
                 status.report.version,

@@ -105,8 +105,7 @@ impl Gateway {
         zone_id: ZoneId,
         excluded_ids: &[NodeId],
     ) -> Result<Route, ChangeError> {
-        let gateways = self.get_zone(zone_id).unwrap_or_default().gateways;
-        let addresses: Vec<_> = gateways.iter().map(|gateway| gateway.address).collect();
+        let addresses = self.get_zone(zone_id).unwrap_or_default().list_addresses();
         let find_gateway = async |address: &SocketAddr| {
             let id = self.identify_gateway(zone_id, *address).await;
             id.filter(|id| !excluded_ids.contains(id))

@@ -55,6 +55,11 @@ impl Gateway {
         self.mesh.log().read(list_zones)
     }
 
+    /// Returns `None` in a site that never had a second zone, and until a new zone has the log.
+    pub fn get_zone_name(&self) -> Option<String> {
+        Some(self.get_zone(self.get_local_zone_id())?.name)
+    }
+
     /// Returns the requests for this zone's status. Until this call, they fail.
     pub fn receive_status_requests(&self) -> mpsc::Receiver<StatusRequest> {
         let (sender, receiver) = mpsc::channel(STATUS_QUEUE_CAPACITY);

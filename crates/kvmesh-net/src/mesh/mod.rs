@@ -29,7 +29,8 @@ pub use kvmesh_log::templates::PublishedTemplate;
 pub use kvmesh_records::{
     Credentials, InsertError, Invitation, KnownMembers, MAX_BOXES_PER_OPEN_INVITATION,
     MAX_LABEL_BYTES, MAX_MEMBER_COUNT, MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, Member, MemberRecord,
-    MemberTopic, MeshError, MeshView, REPLICA_COUNT, RecordError, SignedChange, Urgency,
+    MemberTopic, MeshError, MeshView, REPLICA_COUNT, RecordError, SEED_MEMBERS_PATH, SignedChange,
+    Urgency,
 };
 pub use state::{MeshChange, MeshConfig};
 pub use template_wait::TextTimeout;

@@ -180,7 +180,6 @@ impl Operator {
         {
             zone.exclude_box(id);
         }
-        // The only gateway that responds may be one of a closed invitation, but it is listed now.
         zone.invitations.retain(|id| !view.is_invitation_closed(id));
         (zone != previous)
             .then(|| self.sign_zone_change(&snapshot.register, snapshot.zone, Some(zone)))
@@ -277,11 +276,6 @@ fn create_first_zone(snapshot: &Snapshot) -> Zone {
     };
     zone.set_addresses(&addresses);
     zone.gateways.truncate(MAX_GATEWAY_COUNT);
-    for gateway in &mut zone.gateways {
-        let member = members
-            .iter()
-            .find(|member| member.address == gateway.address);
-        gateway.id = member.map(|member| member.id);
-    }
+    zone.assign_members(&members);
     zone
 }

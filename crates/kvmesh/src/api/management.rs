@@ -13,7 +13,7 @@ use serde_json::{Value, json};
 use super::access::Caller;
 use super::body::JsonBody;
 use super::{ApiError, Server};
-use crate::admin_messages::{BUILDING_PATH, GRANT_PATH};
+use crate::admin_messages::{BUILDING_PATH, GRANT_PATH, GrantRequest};
 use crate::shared_texts::{SHARED_TEXTS_PATH, SharedTextChange, TextsByName};
 use crate::status::building::{BoxFilter, BuildingStatus};
 use crate::status::grant::PollGrant;
@@ -114,9 +114,12 @@ async fn authorize_viewer(
 async fn activate_grant(
     State(server): State<Arc<Server>>,
     headers: HeaderMap,
-    _: JsonBody<Value>,
+    JsonBody(request): JsonBody<GrantRequest>,
 ) -> Result<Json<Value>, ApiError> {
-    authorize_viewer(&server, &headers).await?;
+    let grant = authorize_viewer(&server, &headers).await?;
+    if let Some((viewer, grant)) = server.site_viewer.as_ref().zip(grant) {
+        viewer.add_tokens(&grant, request.gateway_tokens);
+    }
     Ok(Json(json!({"status": "ok"})))
 }
 
@@ -126,19 +129,15 @@ async fn get_building_status(
     query: Result<Query<BoxFilter>, QueryRejection>,
 ) -> Result<Json<BuildingStatus>, ApiError> {
     let grant = authorize_viewer(&server, &headers).await?;
-    let Some((mesh, poller)) = server.node.mesh().zip(server.poller.as_ref()) else {
+    let Some(viewer) = &server.site_viewer else {
         return Err(ApiError::new(
             StatusCode::CONFLICT,
             "this box is not enrolled; run `kvmesh join` first",
         ));
     };
-    Ok(Json(BuildingStatus::collect(
-        mesh,
-        &server.reporter,
-        poller,
-        grant,
-        &parse_query(query)?,
-    )))
+    Ok(Json(
+        viewer.collect_status(grant, &parse_query(query)?).await,
+    ))
 }
 
 fn require_owner(server: &Server, headers: &HeaderMap) -> Result<(), ApiError> {

@@ -44,7 +44,8 @@ use crate::config::{Config, MeshSettings};
 use crate::shared_texts::SharedTexts;
 use crate::status::grant::GrantLedger;
 use crate::status::probe::OutageProbe;
-use crate::status::{Poller, Reporter, answer_status_requests};
+use crate::status::site::SiteViewer;
+use crate::status::{Reporter, answer_status_requests};
 use access::AccessPolicy;
 use admission::Admission;
 use error::ApiError;
@@ -64,7 +65,7 @@ struct Server {
     outage_probe: OutageProbe,
     grant_ledger: Arc<GrantLedger>,
     /// `None` on a box that is not enrolled.
-    poller: Option<Poller>,
+    site_viewer: Option<SiteViewer>,
     shared_texts: SharedTexts,
     mesh_settings: MeshSettings,
     default_temperature: f32,
@@ -94,6 +95,10 @@ pub async fn create_router(
             grant_ledger.clone(),
         ));
     }
+    let site_viewer = (node.mesh()).map(|mesh| SiteViewer::new(mesh.clone(), reporter.clone()));
+    if let Some(viewer) = site_viewer.clone() {
+        platform.spawn(viewer.answer_requests(grant_ledger.clone()));
+    }
     let server = Arc::new(Server {
         access_policy: access_policy.clone(),
         admission: Admission::new(config.http.queue_capacity),
@@ -103,7 +108,7 @@ pub async fn create_router(
         reporter,
         outage_probe: OutageProbe::default(),
         grant_ledger,
-        poller: node.mesh().cloned().map(Poller::new),
+        site_viewer,
         shared_texts: SharedTexts::load(node.clone(), platform.disk).await,
         mesh_settings: config.mesh.clone(),
         node: node.clone(),

@@ -119,8 +119,10 @@ pub fn list_identity_rows(status: &LocalStatus) -> Rows {
         .as_ref()
         .map_or("not enrolled".to_owned(), |membership| {
             let label = membership.label.as_deref().unwrap_or("unlisted");
+            let scope =
+                (membership.zone.as_ref()).map_or("building".into(), |zone| format!("zone {zone}"));
             format!(
-                "{label} ({:.8}), boxes in the building: {}",
+                "{label} ({:.8}), boxes in the {scope}: {}",
                 membership.id, membership.member_count
             )
         });
@@ -153,6 +155,10 @@ fn format_building(status: &BuildingStatus) -> String {
         "Boxes",
         format!("{healthy_count} of {box_count} without problems"),
     );
+    for zone in &status.zones {
+        let state = (zone.box_count).map_or("unreachable".into(), |count| format!("{count} boxes"));
+        rows.push("Zone", format!("{}: {state}", zone.name));
+    }
     if let Some(waits) = &status.totals.waits {
         let wait_box_count = status.totals.wait_box_count;
         rows.push(

@@ -8,7 +8,7 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use kvmesh_core::identity::{KeyPair, PublicKey};
 use kvmesh_net::log::names::{FormerName, StoredNames};
-use kvmesh_net::mesh::{Credentials, MeshView};
+use kvmesh_net::mesh::{Credentials, MeshView, SEED_MEMBERS_PATH};
 use kvmesh_platform::os::{OsDisk, open_disk};
 use kvmesh_platform::{Disk, commit_file, read_optional_file};
 use serde_json::json;
@@ -24,6 +24,7 @@ use crate::terminal::Output;
 use crate::text_file::read_text_file;
 
 const IDENTITY_DIRECTORY: &str = "identity";
+const RECORDS_DIRECTORY: &str = "records";
 const FORMER_OPERATORS_PATH: &str = "identity/former-operators.json";
 const JOIN_ADDRESSES_PATH: &str = "identity/join-addresses.json";
 /// In the data directory of an SD image.
@@ -192,7 +193,7 @@ async fn enrol_box(
     let (disk, operator) = (&open_disk(data_directory), file.invitation.operator());
     // Records also show an earlier enrolment if the identity is lost.
     if data_directory.join(IDENTITY_DIRECTORY).try_exists()?
-        || data_directory.join("records").try_exists()?
+        || data_directory.join(RECORDS_DIRECTORY).try_exists()?
     {
         let earlier_operator = load_operator(disk).await?;
         export_named_templates(disk, data_directory, &credentials).await?;
@@ -205,15 +206,19 @@ async fn enrol_box(
             kvmesh_node::TEMPLATE_DIRECTORY,
             STATE_DIRECTORY,
         ];
+        // Stored records are valid only under their own operator's key.
+        let members = MeshView::load(disk, &credentials).await?.get_members();
+        let has_other_zone = (members.iter()).any(|member| member.zone != credentials.zone());
+        if has_other_zone {
+            names.push(RECORDS_DIRECTORY);
+            match disk.remove(SEED_MEMBERS_PATH).await {
+                Err(error) if error.kind() != ErrorKind::NotFound => return Err(error.into()),
+                _ => {}
+            }
+        }
         // The resident chose to share texts with one building only.
-        let is_same_building = match earlier_operator {
-            Some(earlier_operator) => earlier_operator == operator,
-            // Stored records are valid only under their own operator's key.
-            None => !MeshView::load(disk, &credentials)
-                .await?
-                .get_members()
-                .is_empty(),
-        };
+        let is_same_building = !has_other_zone
+            && earlier_operator.map_or(!members.is_empty(), |earlier| earlier == operator);
         if !is_same_building && data_directory.join(RESIDENT_DIRECTORY).try_exists()? {
             names.push(RESIDENT_DIRECTORY);
             let _ = writeln!(io::stderr(), "warning: {UNSHARED_TEXTS_NOTICE}");

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{bail, ensure};
 use clap::Args;
 use kvmesh_core::identity::PublicKey;
+use kvmesh_log::ZoneId;
 use kvmesh_net::mesh::{Invitation, Member, MeshView};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -14,13 +15,16 @@ use serde_json::json;
 use super::journal::{Journal, warn_if_unsaved};
 use super::kept_names::LeavingNames;
 use super::membership::{find_member, matches_id_prefix, warn_of_duplicate_labels};
-use super::requests::fetch_snapshot;
 use super::session::{ChangeOptions, OperatorSession};
+use super::site::{Site, ZoneOption, select_reachable_zones};
+use super::zone::register_invitation;
 use crate::config::{DEFAULT_HTTP_PORT, parse_join_address};
 use crate::label::create_sort_key;
-use crate::secret_file::{INVITATION_HEADER, read_secret_file, write_secret_file};
+use crate::secret_file::{
+    INVITATION_HEADER, ZONE_INVITATION_HEADER, has_header, read_secret_file, write_secret_file,
+};
 use crate::status::local::LocalStatus;
-use crate::terminal::{Output, format_table, run_with_progress, sanitize_text};
+use crate::terminal::{Output, run_with_progress, sanitize_text};
 use crate::text_file::read_text_file;
 use crate::viewer::ViewerOptions;
 
@@ -35,6 +39,7 @@ pub struct InvitationFile {
 #[derive(Args)]
 #[command(after_help = "Examples:
   kvmesh invite /media/usb/invitation --join-address 192.0.2.1
+  kvmesh invite /media/usb/east --zone east --join-address 198.51.100.1
   kvmesh invite --close /media/usb/invitation")]
 pub struct InviteOptions {
     /// The invitation file to create
@@ -62,12 +67,20 @@ pub struct InviteOptions {
     #[arg(long, requires = "keep")]
     remove_names: bool,
     #[command(flatten)]
+    zone: ZoneOption,
+    #[command(flatten)]
     change_options: ChangeOptions,
 }
 
 impl InvitationFile {
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let file: Self = read_secret_file(path, INVITATION_HEADER)?;
+        let file: Self = if has_header(path, ZONE_INVITATION_HEADER)? {
+            let (mut file, zone): (Self, _) = read_secret_file(path, ZONE_INVITATION_HEADER)?;
+            file.invitation.zone = zone;
+            file
+        } else {
+            read_secret_file(path, INVITATION_HEADER)?
+        };
         ensure!(
             file.invitation.is_valid(),
             "{} has an invalid signature; ask the operator for another",
@@ -75,13 +88,24 @@ impl InvitationFile {
         );
         Ok(file)
     }
+
+    fn save(&self, path: &Path) -> anyhow::Result<()> {
+        match self.invitation.zone {
+            ZoneId::FIRST => write_secret_file(path, INVITATION_HEADER, self),
+            zone => write_secret_file(path, ZONE_INVITATION_HEADER, &(self, zone)),
+        }
+    }
 }
 
 pub fn run_invite(options: InviteOptions, output: Output) -> anyhow::Result<()> {
     match (&options.file, &options.close) {
         (Some(path), _) => create_invitation(path, &options, output),
-        (_, Some(file_or_id)) => close_invitation(file_or_id, &options, output),
-        _ => list_invitations(&options.change_options.viewer_options, output),
+        (_, Some(file_or_id)) => close_invitation(file_or_id, &options, &[], output),
+        _ => list_invitations(
+            &options.change_options.viewer_options,
+            &options.zone,
+            output,
+        ),
     }
 }
 
@@ -114,25 +138,44 @@ fn create_invitation(path: &Path, options: &InviteOptions, output: Output) -> an
             "warning: {DEFAULT_HTTP_PORT} is the default HTTP port; without a port, a join address uses the mesh's"
         );
     }
-    let file = InvitationFile {
-        invitation: operator.create_invitation(rand::random()),
+    let zone = match &options.zone.zone_name {
+        Some(name) if ZoneId::from_name(name) != ZoneId::FIRST => {
+            Site::fetch(client_options)?.find_zone(name)?.0
+        }
+        _ => ZoneId::FIRST,
+    };
+    let mut file = InvitationFile {
+        invitation: operator.create_zone_invitation(rand::random(), zone),
         join_addresses: options.join_address.clone(),
     };
+    if zone != ZoneId::FIRST {
+        let session = OperatorSession::open(&options.change_options, true)?;
+        file.join_addresses =
+            register_invitation(&session, &file.invitation, &file.join_addresses)?;
+    }
     let id = file.invitation.id();
     if file.join_addresses.is_empty() {
         eprintln!(
             "warning: without --join-address, each box needs mesh.join_addresses in its configuration"
         );
     }
-    write_secret_file(path, INVITATION_HEADER, &file)?;
-    warn_if_unsaved(key_options.open_journal()?.save_invitation(id, path));
+    file.save(path)?;
+    warn_if_unsaved(
+        key_options
+            .open_journal()?
+            .select_zone(zone)
+            .save_invitation(id, path),
+    );
     let text = format!(
         "Wrote the invitation {id:?} to {}, with the join addresses {:?}.\n\
          Anyone with this file can enrol a box until you run `kvmesh invite --close {id}`.",
         path.display(),
         file.join_addresses
     );
-    output.print_result(json!({"invitation": id, "file": path}), &text)
+    output.print_result(
+        json!({"invitation": id, "file": path, "site": operator.public_key()}),
+        &text,
+    )
 }
 
 /// Returns the number of boxes of each invitation that `view` or `journal` knows.
@@ -158,26 +201,61 @@ pub fn record_invitations(journal: &Journal, view: &MeshView) {
     }
 }
 
-fn list_invitations(options: &ViewerOptions, output: Output) -> anyhow::Result<()> {
-    let view = fetch_snapshot(&options.client_options.connect()?)?.members_view;
-    let journal = options.key_options.open_journal()?;
-    let paths = journal.load_invitations();
-    let mut table = vec![["ID", "STATE", "BOXES", "FILE"].map(String::from)];
+fn list_invitations(
+    options: &ViewerOptions,
+    zone: &ZoneOption,
+    output: Output,
+) -> anyhow::Result<()> {
+    let site = Site::fetch(&options.client_options)?;
+    let mut table = vec![["ZONE", "ID", "STATE", "BOXES", "FILE"].map(String::from)];
     let mut entries = Vec::new();
-    for (id, box_count) in count_boxes(&view, &journal) {
-        let (is_closed, path) = (view.is_invitation_closed(&id), paths.get(&id));
-        let state = if is_closed { "closed" } else { "open" };
-        table.push([
-            format!("{id:?}"),
-            state.to_owned(),
-            box_count.to_string(),
-            path.cloned().unwrap_or_default(),
-        ]);
-        entries.push(
-            json!({"invitation": id, "is_closed": is_closed, "box_count": box_count, "file": path}),
-        );
+    for (zone, snapshot) in select_reachable_zones(site.fetch_zones(zone)?)? {
+        let view = snapshot.members_view;
+        let journal = options
+            .key_options
+            .open_journal()?
+            .select_zone(snapshot.zone);
+        let paths = journal.load_invitations();
+        for (id, box_count) in count_boxes(&view, &journal) {
+            let (is_closed, path) = (view.is_invitation_closed(&id), paths.get(&id));
+            let state = if is_closed { "closed" } else { "open" };
+            table.push([
+                zone.name.clone(),
+                format!("{id:?}"),
+                state.to_owned(),
+                box_count.to_string(),
+                path.cloned().unwrap_or_default(),
+            ]);
+            entries.push(json!({
+                "invitation": id, "is_closed": is_closed, "box_count": box_count, "file": path, "zone": zone.name,
+            }));
+        }
     }
-    output.print_result(entries, &format_table(&table))
+    output.print_result(entries, &site.format_table(&table))
+}
+
+fn find_invitation_zone(file_or_id: &str, options: &InviteOptions) -> anyhow::Result<ZoneId> {
+    let viewer_options = &options.change_options.viewer_options;
+    if file_or_id.parse::<PublicKey>().is_err() && Path::new(file_or_id).exists() {
+        return Ok(InvitationFile::load(file_or_id.as_ref())?.invitation.zone);
+    }
+    let site = Site::fetch(&viewer_options.client_options)?;
+    site.search_zones(&options.zone, file_or_id, true, |zone| {
+        let mut ids = zone.zone.invitations.clone();
+        if let Ok(journal) = viewer_options.key_options.open_journal() {
+            ids.extend(journal.select_zone(zone.id).load_invitations().into_keys());
+        }
+        if let Ok(snapshot) = &zone.snapshot {
+            ids.extend(
+                snapshot
+                    .members_view
+                    .get_members()
+                    .iter()
+                    .map(|member| member.invitation),
+            );
+        }
+        ids.iter().any(|id| matches_id_prefix(id, file_or_id))
+    })
 }
 
 fn find_invitation(
@@ -222,9 +300,12 @@ fn find_invitation(
 fn close_invitation(
     file_or_id: &str,
     options: &InviteOptions,
+    avoided_gateway_ids: &[PublicKey],
     output: Output,
 ) -> anyhow::Result<()> {
-    let session = OperatorSession::open(&options.change_options, true)?;
+    let zone = Some(find_invitation_zone(file_or_id, options)?);
+    let session =
+        OperatorSession::open_in_zone(&options.change_options, true, zone, avoided_gateway_ids)?;
     let view = &session.members_view;
     let id = find_invitation(file_or_id, &session, options.allow_unlisted)?;
     let mut members = view.get_members().to_vec();
@@ -246,8 +327,13 @@ fn close_invitation(
             !view.is_invitation_closed(&id) || kept_ids.is_subset(&listed_ids),
             "the invitation is already closed, so its list is fixed; run `kvmesh revoke` for each box"
         );
+        let expels_box = kept_ids.contains(&view.box_id) && !listed_ids.contains(&view.box_id);
+        if expels_box && session.client.route.is_some() {
+            let avoided_ids = [avoided_gateway_ids, &[view.box_id]].concat();
+            return close_invitation(file_or_id, options, &avoided_ids, output);
+        }
         ensure!(
-            listed_ids.contains(&view.box_id) || !kept_ids.contains(&view.box_id),
+            !expels_box,
             "a box cannot spread its own exclusion; add it to {}, or pass the --url of another box",
             path.display()
         );

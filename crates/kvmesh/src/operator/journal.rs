@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use kvmesh_core::identity::{KeyPair, PublicKey};
+use kvmesh_log::ZoneId;
 use kvmesh_net::mesh::{KnownMembers, MeshView, SignedChange};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,12 @@ const UNCONFIRMED_EXTENSION: &str = "unconfirmed";
 const INVITATIONS_EXTENSION: &str = "invitations";
 const MEMBERS_EXTENSION: &str = "members";
 const REVOCATIONS_EXTENSION: &str = "revocations";
+/// Each zone has its own files of these.
+const ZONE_EXTENSIONS: [&str; 3] = [
+    INVITATIONS_EXTENSION,
+    MEMBERS_EXTENSION,
+    REVOCATIONS_EXTENSION,
+];
 const REPLICA_EXTENSION: &str = "replica";
 const CREATED_EXTENSION: &str = "created";
 /// Has the public key to which the other files belong.
@@ -55,15 +62,22 @@ pub struct Journal {
     key_path: PathBuf,
     /// `None` if the key cannot be read.
     operator: Option<PublicKey>,
+    /// Selects the files of members, revocations and invitations.
+    zone: ZoneId,
 }
 
 impl Journal {
     pub fn new(key_path: &Path) -> Self {
         Self {
             key_path: key_path.to_owned(),
+            zone: ZoneId::FIRST,
             operator: (read_secret_file(key_path, KEY_HEADER).ok())
                 .map(|seed| KeyPair::from_seed(seed).public_key()),
         }
+    }
+
+    pub fn select_zone(self, zone: ZoneId) -> Self {
+        Self { zone, ..self }
     }
 
     /// Records that the key is new, and forgets an earlier key at its path.
@@ -139,6 +153,11 @@ impl Journal {
 
     /// Returns `None` if another computer may have the key, and it has not been used with a mesh here.
     pub fn load_known_members(&self, view: &MeshView) -> anyhow::Result<Option<KnownMembers>> {
+        if self.zone != ZoneId::FIRST {
+            // Until a command has seen its boxes, a zone has only those of its first invitations.
+            let members = self.load_file(MEMBERS_EXTENSION)?;
+            return Ok(members.or_else(|| self.has_invited_all(view).then(KnownMembers::default)));
+        }
         let path = self.key_path.with_added_extension(SINGLE_COPY_EXTENSION);
         let is_single_copy = path.try_exists()? && self.has_installed_mesh(view)?;
         let members = self.load_file(MEMBERS_EXTENSION)?;
@@ -150,14 +169,14 @@ impl Journal {
         let Some(creation) = self.load_file::<KeyCreation>(CREATED_EXTENSION)? else {
             return Ok(false);
         };
+        Ok(creation.key_inode == self.key_path.metadata()?.ino()
+            && (creation.has_unrecorded_invitations || self.has_invited_all(view)))
+    }
+
+    fn has_invited_all(&self, view: &MeshView) -> bool {
         let paths = self.load_invitations();
         let is_own_invitation = |id| paths.get(id).is_some_and(|path| !path.is_empty());
-        let members = view.get_members();
-        Ok(creation.key_inode == self.key_path.metadata()?.ino()
-            && (creation.has_unrecorded_invitations
-                || members
-                    .iter()
-                    .all(|member| is_own_invitation(&member.invitation))))
+        (view.get_members().iter()).all(|member| is_own_invitation(&member.invitation))
     }
 
     pub fn update_known_members(
@@ -200,6 +219,9 @@ impl Journal {
             .filter(|operator| owner.is_some_and(|owner| owner != *operator))
         {
             path.add_extension(format!("{operator:?}"));
+        }
+        if self.zone != ZoneId::FIRST && ZONE_EXTENSIONS.contains(&extension) {
+            path.add_extension(format_zone_name(self.zone));
         }
         Ok(path.with_added_extension(extension))
     }
@@ -251,6 +273,11 @@ impl Journal {
             entries.extend(value.map(|value| (name.to_owned(), value)));
         })
     }
+}
+
+/// Returns the part of a file name that stands for `zone`.
+pub fn format_zone_name(zone: ZoneId) -> String {
+    format!("zone-{:08x}", zone.0)
 }
 
 /// Returns `None` if the file is absent or damaged. A file that cannot be read may be intact.

@@ -60,6 +60,8 @@ impl LeavingNames {
                 add_list(&mut change, session, register, author, value)?;
             }
         }
+        let exclusion = session.exclude_gateways(session.zone, &self.authors)?;
+        change.entries.extend(exclusion.entries);
         session.submit_change(change, None)?;
         self.close_lists(session, records).map_err(|error| {
             ChangeError::Unconfirmed(format!(

@@ -5,19 +5,30 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::Args;
 use kvmesh_core::identity::PublicKey;
+use kvmesh_log::zones::Zone;
 use kvmesh_net::mesh::{Member, MeshView};
+use kvmesh_net::operator::ChangeError;
 use serde_json::json;
 
 use super::invitation::{count_boxes, record_invitations};
 use super::kept_names::LeavingNames;
 use super::requests::fetch_snapshot;
 use super::session::{ChangeOptions, OperatorSession, record_members};
+use super::site::{Site, ZoneOption, select_reachable_zones};
 use crate::label::{create_sort_key, find_duplicates, normalize_label};
-use crate::terminal::{Output, format_table};
+use crate::terminal::Output;
 use crate::viewer::ViewerOptions;
 
 /// The length of an ID in `kvmesh members`. A shorter prefix could be meant as a label.
 const MIN_ID_PREFIX_LENGTH: usize = 8;
+
+#[derive(Args)]
+pub struct MembersOptions {
+    #[command(flatten)]
+    zone: ZoneOption,
+    #[command(flatten)]
+    viewer_options: ViewerOptions,
+}
 
 #[derive(Args)]
 pub struct RevokeOptions {
@@ -30,6 +41,8 @@ pub struct RevokeOptions {
     /// Also end the named templates of the box; otherwise its neighbors keep them
     #[arg(long)]
     remove_names: bool,
+    #[command(flatten)]
+    zone: ZoneOption,
     #[command(flatten)]
     change_options: ChangeOptions,
 }
@@ -47,59 +60,78 @@ pub fn warn_of_duplicate_labels(view: &MeshView) {
     }
 }
 
-pub fn list_members(options: &ViewerOptions, output: Output) -> anyhow::Result<()> {
-    let view = fetch_snapshot(&options.client_options.connect()?)?.members_view;
-    if (options.key_options.load_operator())
-        .is_ok_and(|operator| operator.public_key() == view.operator)
-    {
-        record_members(&options.key_options.open_journal()?, &view);
+pub fn list_members(options: &MembersOptions, output: Output) -> anyhow::Result<()> {
+    let key_options = &options.viewer_options.key_options;
+    let site = Site::fetch(&options.viewer_options.client_options)?;
+    let zones = select_reachable_zones(site.fetch_zones(&options.zone)?)?;
+    let operator = key_options
+        .load_operator()
+        .map(|operator| operator.public_key());
+    let mut table = vec![["ZONE", "LABEL", "ID", "ADDRESS", "INVITATION"].map(String::from)];
+    let (mut entries, mut revoked_ids) = (Vec::new(), Vec::new());
+    for (zone, snapshot) in &zones {
+        let view = &snapshot.members_view;
+        if operator
+            .as_ref()
+            .is_ok_and(|operator| *operator == view.operator)
+        {
+            record_members(
+                &key_options.open_journal()?.select_zone(snapshot.zone),
+                view,
+            );
+        }
+        let mut members = view.get_members().to_vec();
+        members.sort_by_cached_key(|member| create_sort_key(&member.label));
+        for member in &members {
+            let Member {
+                id,
+                label,
+                address,
+                fingerprint,
+                invitation,
+                ..
+            } = &**member;
+            let is_closed = view.is_invitation_closed(invitation);
+            let invitation_state = if is_closed { "closed" } else { "open" };
+            table.push([
+                zone.name.clone(),
+                label.clone(),
+                format!("{id:?}"),
+                address.to_string(),
+                format!("{invitation:?} ({invitation_state})"),
+            ]);
+            entries.push(json!({
+                "id": id, "label": label, "address": address, "fingerprint": fingerprint,
+                "invitation": invitation, "is_invitation_closed": is_closed, "zone": zone.name,
+            }));
+        }
+        revoked_ids.extend(view.get_revoked_boxes());
     }
-    let mut members = view.get_members().to_vec();
-    members.sort_by_cached_key(|member| create_sort_key(&member.label));
-    let mut table = vec![["LABEL", "ID", "ADDRESS", "INVITATION"].map(String::from)];
-    let mut entries = Vec::new();
-    for member in &members {
-        let Member {
-            id,
-            label,
-            address,
-            fingerprint,
-            invitation,
-            ..
-        } = &**member;
-        let is_closed = view.is_invitation_closed(invitation);
-        let invitation_state = if is_closed { "closed" } else { "open" };
-        table.push([
-            label.clone(),
-            format!("{id:?}"),
-            address.to_string(),
-            format!("{invitation:?} ({invitation_state})"),
-        ]);
-        entries.push(json!({
-            "id": id, "label": label, "address": address, "fingerprint": fingerprint,
-            "invitation": invitation, "is_invitation_closed": is_closed,
-        }));
-    }
-    let mut text = format!("{}\nBoxes: {}", format_table(&table), members.len());
-    let revoked_ids = view.get_revoked_boxes();
+    let mut text = format!("{}\nBoxes: {}", site.format_table(&table), entries.len());
     if !revoked_ids.is_empty() {
         text += &format!("\nRevoked: {revoked_ids:?}");
     }
     output.print_result(entries, &text)?;
-    warn_of_duplicate_labels(&view);
+    for (_, snapshot) in &zones {
+        warn_of_duplicate_labels(&snapshot.members_view);
+    }
     Ok(())
+}
+
+fn list_matching_members(view: &MeshView, target: &str) -> Vec<Arc<Member>> {
+    let (mut members, target) = (view.get_members().to_vec(), normalize_label(target));
+    members.retain(|member| {
+        normalize_label(&member.label) == target || matches_id_prefix(&member.id, &target)
+    });
+    members
 }
 
 /// Returns the one member whose label is `target`, or whose ID starts with it.
 pub fn find_member(view: &MeshView, target: &str) -> anyhow::Result<Arc<Member>> {
     let members = view.get_members();
     let target = &normalize_label(target);
-    let matches: Vec<_> = (members.iter())
-        .filter(|member| {
-            normalize_label(&member.label) == *target || matches_id_prefix(&member.id, target)
-        })
-        .collect();
-    match matches[..] {
+    let matches = list_matching_members(view, target);
+    match &matches[..] {
         [member] => Ok(member.clone()),
         [] => match members
             .iter()
@@ -120,9 +152,60 @@ pub fn find_member(view: &MeshView, target: &str) -> anyhow::Result<Arc<Member>>
     }
 }
 
-pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> {
+/// Opens a session in the zone of the box that `options` names, through any other box.
+fn open_revocation_session(options: &RevokeOptions) -> anyhow::Result<OperatorSession> {
+    let (target, change_options) = (&options.target, &options.change_options);
+    let site = Site::fetch(&change_options.viewer_options.client_options)?;
+    let find_gateway = |zone: &Zone| {
+        let mut ids = zone
+            .iter_gateway_ids()
+            .chain(zone.excluded_ids.iter().copied());
+        ids.find(|id| matches_id_prefix(id, target))
+    };
+    let is_id =
+        target.len() >= MIN_ID_PREFIX_LENGTH && target.bytes().all(|byte| byte.is_ascii_hexdigit());
+    let zone = site.search_zones(&options.zone, target, is_id, |zone| {
+        find_gateway(zone.zone).is_some()
+            || zone.snapshot.as_ref().is_ok_and(|snapshot| {
+                let view = &snapshot.members_view;
+                !list_matching_members(view, target).is_empty()
+                    || (view.get_revoked_boxes().iter()).any(|id| matches_id_prefix(id, target))
+            })
+    })?;
+    let mut gateway_id =
+        Zone::from_register(&site.snapshot.register, zone).and_then(|zone| find_gateway(&zone));
     // Catching up could need the very box that is gone, and a revocation rolls nothing back.
-    let mut session = OperatorSession::open(&options.change_options, false)?;
+    let open_session = |excluded_id: Option<PublicKey>| {
+        OperatorSession::open_in_zone(change_options, false, Some(zone), excluded_id.as_slice())
+    };
+    let mut result = open_session(gateway_id);
+    if let Ok(session) = &result
+        && session.client.route.is_some()
+        && let Ok(member) = find_member(&session.members_view, target)
+        && member.id == session.members_view.box_id
+    {
+        gateway_id = Some(member.id);
+        result = open_session(gateway_id);
+    }
+    let (error, id) = match (result, gateway_id) {
+        (Err(error), Some(id)) if zone != site.snapshot.zone => (error, id),
+        (result, _) => return result,
+    };
+    // A stolen gateway must get no further text, even if it was the only way to its zone.
+    change_options.confirmation.require_answer(&format!(
+        "The zone of the gateway {id:?} is reachable through no other. Disconnect that gateway from the other zones permanently?"
+    ))?;
+    let session = OperatorSession::open(change_options, false)?;
+    session.submit_addition(session.exclude_gateways(zone, &[id])?)?;
+    Err(ChangeError::Unconfirmed(format!(
+        "the other zones no longer admit the box, but its own has not revoked it: {error:#}. \
+         Repeat `kvmesh revoke {id}` once another gateway responds, or with the --url of a box in that zone"
+    ))
+    .into())
+}
+
+pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> {
+    let mut session = open_revocation_session(&options)?;
     let (view, target) = (&session.members_view, &options.target);
     // An unconfirmed revocation can be repeated by ID.
     let revoked_id =
@@ -151,9 +234,12 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
     let target_label = label.filter(|label| normalize_label(label) == normalize_label(target));
     read_before_revocation(&mut session, target_label, id)?;
     let view = &session.members_view;
-    let description = label.map_or(format!("the box {id:?}"), |label| {
+    let mut description = label.map_or(format!("the box {id:?}"), |label| {
         format!("the box {id:?} of {label:?}")
     });
+    if let Some(zone) = Zone::from_register(&session.register, session.zone) {
+        description += &format!(" in the zone {:?}", zone.name);
+    }
     let mut names = LeavingNames::list(&session, [id], options.remove_names);
     let change = session.operator.sign_revocation(id)?.into();
     let question = format!("Revoke {description} permanently?");

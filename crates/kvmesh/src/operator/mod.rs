@@ -15,18 +15,19 @@ mod relabel;
 mod replica;
 mod requests;
 mod session;
+mod site;
 mod template;
 mod template_edit;
 mod template_plan;
 mod template_preview;
 mod template_readiness;
 mod template_view;
+mod zone;
 
 use clap::Subcommand;
 
 pub use crate::secret_file::read_secret_file;
 use crate::terminal::Output;
-use crate::viewer::ViewerOptions;
 pub use enrolment::{check_image_files, enrol_from_image, load_join_addresses};
 pub use key_file::KeyOptions;
 pub use key_file::write_key_file;
@@ -44,12 +45,15 @@ pub(crate) enum Command {
     /// Change the label of this box, which keeps its key and its cache; works offline
     Relabel(relabel::RelabelOptions),
     /// List the enrolled boxes
-    Members(ViewerOptions),
+    Members(membership::MembersOptions),
     /// Exclude a box from the mesh, permanently
     Revoke(membership::RevokeOptions),
     /// Show, update or recover the set of boxes that confirms changes
     #[command(subcommand)]
     Quorum(quorum::Command),
+    /// Add and list zones: radio meshes that a cable joins
+    #[command(subcommand)]
+    Zone(zone::Command),
     /// Publish and manage the texts whose state boxes share
     #[command(subcommand)]
     Template(template::Command),
@@ -68,6 +72,7 @@ pub(crate) async fn run_command(command: Command, output: Output) -> anyhow::Res
         Command::Revoke(options) => membership::revoke_box(options, output),
         Command::Quorum(command) => quorum::run_command(command, output),
         Command::Client(command) => client_profile::run_command(command, output).await,
+        Command::Zone(command) => zone::run_command(command, output),
         Command::Template(command) => template::run_command(command, output),
     }
 }

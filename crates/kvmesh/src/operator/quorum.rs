@@ -1,15 +1,15 @@
 //! `kvmesh quorum`: shows, updates and recovers the set of boxes that confirms changes.
 
-use clap::Subcommand;
+use clap::{Args, Subcommand};
 use futures::executor::block_on;
 use kvmesh_log::quorum::{compute_read_size, compute_write_size};
 use kvmesh_net::operator::probe_boxes;
 use serde_json::json;
 
 use super::journal::warn_if_unsaved;
-use super::progress::wait_for_quorum;
 use super::requests::fetch_snapshot;
 use super::session::{ChangeOptions, OperatorSession};
+use super::site::{Site, ZoneOption, connect_to_zone};
 use crate::client::{Client, ClientOptions};
 use crate::label::create_sort_key;
 use crate::terminal::{Output, format_table};
@@ -19,44 +19,71 @@ const UPDATE_MESSAGE: &str = "Waiting until the new quorum members have the log"
 #[derive(Subcommand)]
 pub enum Command {
     /// List the quorum's members, and whether they respond
-    Show(ClientOptions),
+    Show {
+        #[command(flatten)]
+        zone: ZoneOption,
+        #[command(flatten)]
+        options: ClientOptions,
+    },
     /// Fill the quorum and replace its dead members, as every change does
-    Update(ChangeOptions),
+    Update(QuorumOptions),
     /// Replace a quorum that is lost for good, and restore this computer's replica of the templates
-    Recover(ChangeOptions),
+    Recover(QuorumOptions),
+}
+
+#[derive(Args)]
+pub struct QuorumOptions {
+    #[command(flatten)]
+    zone: ZoneOption,
+    #[command(flatten)]
+    change_options: ChangeOptions,
+}
+
+impl QuorumOptions {
+    fn open_session(&self, reads_quorum: bool) -> anyhow::Result<OperatorSession> {
+        let site = Site::fetch(&self.change_options.viewer_options.client_options)?;
+        let zone = Some(site.select_zone(&self.zone)?);
+        OperatorSession::open_in_zone(&self.change_options, reads_quorum, zone, &[])
+    }
 }
 
 pub fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
     let session = match command {
-        Command::Show(options) => return print_quorum(&options.connect()?, output),
+        Command::Show { zone, options } => {
+            let site = Site::fetch(&options)?;
+            let client = connect_to_zone(&options, &site.snapshot, site.select_zone(&zone)?, &[])?;
+            return print_quorum(&client, output);
+        }
         Command::Update(options) => update_quorum(&options)?,
         Command::Recover(options) => recover_quorum(&options)?,
     };
     warn_if_unsaved(session.update_replica());
     session.record_success();
+    session.update_site(Default::default())?;
     print_quorum(&session.client, output)
 }
 
-fn update_quorum(options: &ChangeOptions) -> anyhow::Result<OperatorSession> {
-    let session = OperatorSession::open(options, true)?;
+fn update_quorum(options: &QuorumOptions) -> anyhow::Result<OperatorSession> {
+    let session = options.open_session(true)?;
     session.restore_replica()?;
-    wait_for_quorum(&options.viewer_options, UPDATE_MESSAGE, || {
+    session.wait_for_quorum(UPDATE_MESSAGE, || {
         block_on(session.operator.update_quorum(&session.client))
     })?;
     Ok(session)
 }
 
-fn recover_quorum(options: &ChangeOptions) -> anyhow::Result<OperatorSession> {
-    let session = OperatorSession::open(options, false)?;
+fn recover_quorum(options: &QuorumOptions) -> anyhow::Result<OperatorSession> {
+    let session = options.open_session(false)?;
     eprintln!(
         "Recover only if the silent quorum members are gone for good. If they are merely cut off, \
          the boxes on their side can miss your later changes without noticing it."
     );
     options
+        .change_options
         .confirmation
         .require_answer("Replace the quorum with boxes that respond?")?;
     session.restore_replica()?;
-    wait_for_quorum(&options.viewer_options, UPDATE_MESSAGE, || {
+    session.wait_for_quorum(UPDATE_MESSAGE, || {
         block_on(session.operator.recover_quorum(&session.client))
     })?;
     Ok(session)

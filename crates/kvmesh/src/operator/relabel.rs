@@ -45,6 +45,10 @@ pub async fn relabel_box(options: RelabelOptions, output: Output) -> anyhow::Res
         invitation.operator(),
         credentials.operator()
     );
+    ensure!(
+        invitation.zone == credentials.zone(),
+        "nothing was changed: {path} is for another zone; `kvmesh join --replace` moves this box there"
+    );
     let view = MeshView::load(&disk, &credentials).await?;
     ensure!(
         view.is_admitted(&id, &invitation.id()),

@@ -1,6 +1,7 @@
 //! This computer's replica of the operator's entries and their texts. It restores what a box lacks,
 //! also after the loss of the quorum. Each file is named after its content, so commands need no lock.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -8,9 +9,10 @@ use std::sync::Arc;
 use anyhow::Context;
 use bytes::Bytes;
 use kvmesh_core::identity::PublicKey;
-use kvmesh_log::{BlobRef, Change, Entry, Register};
+use kvmesh_log::{BlobRef, Change, Entry, Register, ZoneId};
 use kvmesh_net::operator::Snapshot;
 
+use super::journal::format_zone_name;
 use crate::text_file::replace_file;
 
 const ENTRY_EXTENSION: &str = "entry";
@@ -19,18 +21,27 @@ const BLOB_EXTENSION: &str = "blob";
 pub struct Replica {
     pub directory: PathBuf,
     pub operator: PublicKey,
+    /// Its own entries are in a subdirectory, unless it is the first.
+    pub zone: ZoneId,
 }
 
 impl Replica {
     /// Skips a damaged file, whose entry a box can supply again.
     pub fn load_register(&self) -> anyhow::Result<Register> {
         let mut register = Register::default();
-        for path in self.list_files(ENTRY_EXTENSION)? {
+        let directories = BTreeSet::from([self.directory.clone(), self.get_zone_directory()]);
+        let paths: Result<Vec<_>, _> = directories
+            .iter()
+            .map(|path| list_entry_files(path))
+            .collect();
+        for path in paths?.into_iter().flatten() {
             let Some(encoded) = read_file(&path)? else {
                 continue;
             };
             match Entry::load(&self.operator, &encoded) {
                 Ok(entry) if self.get_entry_path(&entry) == path => register.extend([entry]),
+                // It belongs to the first zone.
+                Ok(entry) if self.get_entry_path(&entry).file_name() == path.file_name() => {}
                 _ => eprintln!("warning: ignoring the damaged file {}", path.display()),
             }
         }
@@ -89,24 +100,18 @@ impl Replica {
     }
 
     /// Returns a change for each entry of `register` that the box of `snapshot` lacks, or whose blob
-    /// it lacks. The newest come first, so that no replaced text is in effect meanwhile.
+    /// it lacks.
     pub fn list_missing_changes(
         &self,
         register: &Register,
         snapshot: &Snapshot,
     ) -> anyhow::Result<Vec<Change>> {
-        let required_blobs = register.list_required_blobs();
-        let keys = register
-            .iter_keys(..)
-            .filter(|key| key.get_author().is_none());
         let mut changes = Vec::new();
-        for entry in keys.flat_map(|key| register.list_history(key)) {
-            let blob = entry.blob().filter(|blob| required_blobs.contains(blob));
-            let lacks_blob = blob.is_some_and(|blob| snapshot.missing_blobs.contains(&blob));
-            if snapshot.register.contains(&entry.id()) && !lacks_blob {
-                continue;
-            }
-            let mut change = Change::from(entry.clone());
+        for (entry, blob) in register.list_missing_entries(
+            |id| snapshot.register.contains(id),
+            |blob| snapshot.missing_blobs.contains(blob),
+        ) {
+            let mut change = Change::from(entry);
             if let Some(blob) = blob {
                 // Without its text, an entry would only make the template unavailable.
                 let Some(bytes) = self.read_blob(&blob)? else {
@@ -120,8 +125,11 @@ impl Replica {
     }
 
     fn get_entry_path(&self, entry: &Entry) -> PathBuf {
-        self.directory
-            .join(format!("{}.{ENTRY_EXTENSION}", entry.id()))
+        let directory = match entry.body().key.is_site_wide() {
+            true => self.directory.clone(),
+            false => self.get_zone_directory(),
+        };
+        directory.join(format!("{}.{ENTRY_EXTENSION}", entry.id()))
     }
 
     fn get_blob_path(&self, blob: &BlobRef) -> PathBuf {
@@ -129,17 +137,27 @@ impl Replica {
             .join(format!("{}.{BLOB_EXTENSION}", hex::encode(blob.digest.0)))
     }
 
-    fn list_files(&self, extension: &str) -> anyhow::Result<Vec<PathBuf>> {
-        let list_paths = || -> io::Result<Vec<PathBuf>> {
-            let files = std::fs::read_dir(&self.directory)?;
-            files.map(|file| Ok(file?.path())).collect()
-        };
-        let mut paths = ignore_absence(list_paths())
-            .with_context(|| format!("cannot read {}", self.directory.display()))?
-            .unwrap_or_default();
-        paths.retain(|path| path.extension().is_some_and(|actual| actual == extension));
-        Ok(paths)
+    fn get_zone_directory(&self) -> PathBuf {
+        match self.zone {
+            ZoneId::FIRST => self.directory.clone(),
+            zone => self.directory.join(format_zone_name(zone)),
+        }
     }
+}
+
+fn list_entry_files(directory: &Path) -> anyhow::Result<Vec<PathBuf>> {
+    let list_paths = || -> io::Result<Vec<PathBuf>> {
+        let files = std::fs::read_dir(directory)?;
+        files.map(|file| Ok(file?.path())).collect()
+    };
+    let mut paths = ignore_absence(list_paths())
+        .with_context(|| format!("cannot read {}", directory.display()))?
+        .unwrap_or_default();
+    paths.retain(|path| {
+        path.extension()
+            .is_some_and(|actual| actual == ENTRY_EXTENSION)
+    });
+    Ok(paths)
 }
 
 fn ignore_absence<T>(result: io::Result<T>) -> io::Result<Option<T>> {

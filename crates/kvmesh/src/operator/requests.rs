@@ -13,6 +13,10 @@ use crate::terminal::sanitize_text;
 /// It blocks, so its futures are ready at their first poll.
 impl ChangeTarget for Client {
     async fn send_request(&self, request: Request) -> Result<Response, ChangeError> {
+        let request = match self.route {
+            Some(route) => route.wrap_request(&request),
+            None => request,
+        };
         let exchange_messages = || -> anyhow::Result<Result<Response, ChangeError>> {
             let message = CommandMessage {
                 message_hex: hex::encode(encode(&request)),
@@ -39,7 +43,8 @@ pub fn fetch_snapshot(client: &Client) -> anyhow::Result<Snapshot> {
     // Otherwise whoever has learned the API key could pass for the box, with its public records.
     let box_id = snapshot.members_view.box_id;
     anyhow::ensure!(
-        client.box_id.is_none_or(|id| id == box_id),
+        (client.route.map(|route| route.gateway_id).or(client.box_id))
+            .is_none_or(|id| id == box_id),
         "the machine at {} has the API key, but not the key of the box {box_id}",
         client.url
     );

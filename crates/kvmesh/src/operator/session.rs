@@ -1,5 +1,7 @@
 //! The checks and waits around the changes that one command makes through one box.
 
+mod zones;
+
 use std::time::Duration;
 
 use anyhow::{anyhow, ensure};
@@ -8,7 +10,7 @@ use clap::Args;
 use futures::executor::block_on;
 use kvmesh_core::identity::PublicKey;
 use kvmesh_log::templates::EditBase;
-use kvmesh_log::{BlobRef, Change, Key, Register};
+use kvmesh_log::{BlobRef, Change, Key, Register, ZoneId};
 use kvmesh_net::log::QUORUM_TIMEOUT;
 use kvmesh_net::mesh::{KnownMembers, MeshError, MeshView, Operator, REPLICA_COUNT, SignedChange};
 use kvmesh_net::operator::{ChangeError, Snapshot, read_quorum, restore_change};
@@ -18,9 +20,10 @@ use super::journal::{Journal, warn_if_unsaved};
 use super::progress::wait_for_quorum;
 use super::replica::Replica;
 use super::requests::{fetch_blob, fetch_snapshot};
+use super::site::connect_to_zone;
 use crate::client::Client;
 use crate::status::ProblemKind;
-use crate::terminal::Confirmation;
+use crate::terminal::{Confirmation, run_with_progress};
 use crate::viewer::ViewerOptions;
 
 /// A poll of 600 boxes takes 20 s.
@@ -35,7 +38,7 @@ const LOST_MEMBERS_ADVICE: &str = "it finds the others once its mesh.join_addres
     only if it already lists the whole building, pass --accept-members";
 
 /// The options of every command that changes the building.
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct ChangeOptions {
     #[command(flatten)]
     pub confirmation: Confirmation,
@@ -52,44 +55,70 @@ pub struct ChangeOptions {
 pub struct OperatorSession {
     pub operator: Operator,
     pub client: Client,
+    /// Of the box that answers `client`.
+    pub zone: ZoneId,
     pub journal: Journal,
     pub members_view: MeshView,
     /// The entries of the box and of this computer, when the session opened.
     pub register: Register,
     replica: Replica,
     known_members: KnownMembers,
-    accepts_members: bool,
-    requires_quorum: bool,
     /// The records that the box lacks. They precede each change, so that no revoked box receives or confirms it.
     missing_revocations: Vec<u8>,
-    viewer_options: ViewerOptions,
+    options: ChangeOptions,
+    /// Whether it only repeats the change of another zone's session, which shows the progress.
+    is_silent: bool,
 }
 
 impl OperatorSession {
     /// Fails if the box belongs to another operator, or would confirm changes with too few others.
     /// With `reads_quorum`, also fails unless it has every confirmed change.
     pub fn open(options: &ChangeOptions, reads_quorum: bool) -> anyhow::Result<Self> {
-        let viewer_options = options.viewer_options.clone();
+        Self::open_in_zone(options, reads_quorum, None, &[])
+    }
+
+    /// Like [`Self::open`]. If the box is not in `zone`, a gateway of it that is not among
+    /// `excluded_ids` takes its role.
+    pub fn open_in_zone(
+        options: &ChangeOptions,
+        reads_quorum: bool,
+        zone: Option<ZoneId>,
+        excluded_ids: &[PublicKey],
+    ) -> anyhow::Result<Self> {
+        let viewer_options = &options.viewer_options;
         let operator = viewer_options.key_options.load_operator()?;
         let journal = viewer_options.key_options.open_journal()?;
-        let client = viewer_options.client_options.connect()?;
-        let snapshot = fetch_snapshot(&client)?;
+        let mut client = viewer_options.client_options.connect()?;
+        let mut snapshot = fetch_snapshot(&client)?;
         check_operator(snapshot.members_view.operator, &operator)?;
+        let zone = zone.unwrap_or(snapshot.zone);
+        if zone != snapshot.zone {
+            client = connect_to_zone(
+                &viewer_options.client_options,
+                &snapshot,
+                zone,
+                excluded_ids,
+            )?;
+            snapshot = fetch_snapshot(&client)?;
+            check_operator(snapshot.members_view.operator, &operator)?;
+        }
+        let journal = journal.select_zone(zone);
         let mut session = Self {
             replica: Replica {
                 directory: journal.get_replica_directory()?,
                 operator: operator.public_key(),
+                zone,
             },
+            zone,
             operator,
             client,
             journal,
             members_view: snapshot.members_view,
             register: snapshot.register,
             known_members: KnownMembers::default(),
-            accepts_members: options.accept_members,
-            requires_quorum: !options.without_quorum,
             missing_revocations: Vec::new(),
-            viewer_options,
+            options: options.clone(),
+            is_silent: false,
         };
         let read_quorum = |session: &Self| match reads_quorum {
             true => session.read_quorum(&[]),
@@ -133,7 +162,7 @@ impl OperatorSession {
         if !revocations.is_empty() {
             warn_if_unsaved(journal.save_revocations(&revocations));
         }
-        if self.accepts_members {
+        if self.options.accept_members {
             return Ok(());
         }
         let known_members = journal.load_known_members(view)?;
@@ -175,11 +204,11 @@ impl OperatorSession {
     /// Resolves once the box has every confirmed change, or after a warning with `--without-quorum`.
     /// The read does not need the boxes `excluded_ids`, which are about to be revoked.
     pub fn read_quorum(&self, excluded_ids: &[PublicKey]) -> Result<(), ChangeError> {
-        if !self.requires_quorum {
+        if self.options.without_quorum {
             self.try_read_quorum(excluded_ids);
             return Ok(());
         }
-        wait_for_quorum(&self.viewer_options, READ_MESSAGE, || {
+        self.wait_for_quorum(READ_MESSAGE, || {
             block_on(read_quorum(&self.client, QUORUM_TIMEOUT, excluded_ids))
         })
         .map_err(|error| match error {
@@ -224,7 +253,7 @@ impl OperatorSession {
 
     /// Polls every box. If that fails, returns no ID, because the result affects only speed.
     pub fn list_unreachable_boxes(&self) -> Vec<PublicKey> {
-        let building = (self.viewer_options.poll_building(POLL_TIMEOUT))
+        let building = (self.options.viewer_options.poll_building(POLL_TIMEOUT))
             .inspect_err(|error| eprintln!("warning: cannot poll the boxes: {error:#}"));
         (building.into_iter().flat_map(|building| building.boxes))
             .filter(|status| {
@@ -236,9 +265,25 @@ impl OperatorSession {
             .collect()
     }
 
-    /// Confirms `change`, and updates the quorum set. The box refuses it if `base` is outdated.
-    /// A [`ChangeError::Refused`] means that `change` cannot take effect later.
+    /// Runs `operation`, and meanwhile prints `message` and the boxes that it waits for.
+    pub fn wait_for_quorum<T>(&self, message: &str, operation: impl FnOnce() -> T) -> T {
+        match (self.is_silent, self.client.route) {
+            (true, _) => operation(),
+            (false, Some(_)) => run_with_progress(message, operation),
+            (false, None) => wait_for_quorum(&self.options.viewer_options, message, operation),
+        }
+    }
+
+    /// Confirms `change`, its site-wide entries in every zone, and updates the quorum sets. The box
+    /// refuses it if `base` is outdated. A [`ChangeError::Refused`] means that it cannot take effect later.
     pub fn submit_change(&self, change: Change, base: Option<EditBase>) -> anyhow::Result<()> {
+        let site_wide_part = change.select_site_wide_part();
+        self.confirm_change(change, base)?;
+        self.update_site(site_wide_part)
+    }
+
+    /// Like [`Self::submit_change`], in this zone alone.
+    fn confirm_change(&self, change: Change, base: Option<EditBase>) -> anyhow::Result<()> {
         if base.is_some() {
             // The box may have been paused since the last read.
             self.read_quorum(&[])?;
@@ -251,7 +296,7 @@ impl OperatorSession {
             prepare_submission().map_err(|error| ChangeError::Refused(format!("{error:#}")))?;
         // The change can take effect even if this command is interrupted.
         warn_if_unsaved(self.replica.save_change(&change));
-        let result = wait_for_quorum(&self.viewer_options, SAVE_MESSAGE, || {
+        let result = self.wait_for_quorum(SAVE_MESSAGE, || {
             block_on(self.operator.submit_change(&self.client, &change, base))
         });
         match &result {
@@ -283,7 +328,7 @@ impl OperatorSession {
         }
         self.record_success();
         let member_count = self.members_view.get_members().len();
-        if member_count < REPLICA_COUNT {
+        if member_count < REPLICA_COUNT && !self.is_silent {
             eprintln!(
                 "warning: copies of this change: only {member_count}, because the mesh has no other box"
             );
@@ -293,7 +338,7 @@ impl OperatorSession {
 
     /// With `--accept-members`, this computer adopts the member list and the sets of the box.
     pub fn record_success(&self) {
-        if !self.accepts_members {
+        if !self.options.accept_members {
             return;
         }
         warn_if_unsaved(self.journal.update_known_members(|members| {
@@ -334,7 +379,7 @@ impl OperatorSession {
         let replica = self.replica.load_register()?;
         let entries = replica.iter().cloned();
         register.extend(
-            entries.filter(|entry| !(self.accepts_members && is_set_key(&entry.body().key))),
+            entries.filter(|entry| !(self.options.accept_members && is_set_key(&entry.body().key))),
         );
         Ok(register)
     }
@@ -356,7 +401,7 @@ impl OperatorSession {
             .list_missing_changes(&entries.cloned().collect(), snapshot)
     }
 
-    fn restore_changes(&self, changes: &[Change]) -> anyhow::Result<()> {
+    pub fn restore_changes(&self, changes: &[Change]) -> anyhow::Result<()> {
         for change in changes {
             match block_on(restore_change(&self.client, change)) {
                 // Only a dishonest box can have put an invalid entry into the replica.

@@ -16,18 +16,19 @@ use super::poller::{PollOutcome, PollResult};
 use super::problems::{MeshSummary, find_problems};
 use super::quorum::list_quorum_warnings;
 use super::report::BoxReport;
+use super::site::ZoneStatus;
 use super::waits::{WaitReport, WaitSummary, describe_cause};
 use super::{Poller, Problem, ProblemKind, Reporter};
 use crate::label::{create_sort_key, find_duplicates, normalize_label};
 
-const MAX_GROUP_LABEL_COUNT: usize = 12;
-const SLOWEST_BOX_COUNT: usize = 10;
+pub(super) const MAX_GROUP_LABEL_COUNT: usize = 12;
+pub(super) const SLOWEST_BOX_COUNT: usize = 10;
 /// Per box. Each item takes 2 KB.
 const MAX_EVIDENCE_COUNT: usize = 3;
 
 /// Selects [`BuildingStatus::boxes`]. The browser shares the radio with the mesh, so it asks for
 /// only the rows that it shows.
-#[derive(Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct BoxFilter {
     /// Part of a label, in any case, or an ID as `kvmesh members` prints it.
     flat: Option<String>,
@@ -65,6 +66,11 @@ pub struct BuildingStatus {
     /// The boxes that match the filter, before its limit.
     pub matching_count: usize,
     pub boxes: Vec<BoxStatus>,
+    /// Empty unless the view covers several zones. Each label then starts with its zone and a slash.
+    #[serde(default)]
+    pub zones: Vec<ZoneStatus>,
+    #[serde(skip)]
+    pub(super) wait_reports: Vec<WaitReport>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -193,7 +199,7 @@ impl TemplateAdoption {
 }
 
 impl BuildingStatus {
-    pub fn collect(
+    pub(super) fn collect(
         mesh: &Mesh,
         reporter: &Reporter,
         poller: &Poller,
@@ -240,6 +246,8 @@ impl BuildingStatus {
             releases,
             matching_count: 0,
             boxes,
+            zones: Vec::new(),
+            wait_reports,
         };
         status.boxes.retain(|status| filter.matches_box(status));
         for (name, is_staged) in [(&filter.lacks, false), (&filter.lacks_staged, true)] {
@@ -252,19 +260,36 @@ impl BuildingStatus {
                     .is_some_and(|index| status.inventory.get_state(index) != TemplateState::Cached)
             });
         }
-        status
-            .templates
-            .truncate(filter.template_limit.unwrap_or(usize::MAX));
         status.matching_count = status.boxes.len();
-        if let Some(limit) = filter.limit {
-            status.boxes.truncate(limit);
+        status.apply_limits(filter);
+        if filter.limit.is_some() {
             poller.set_visible_boxes(status.boxes.iter().map(|status| status.id).collect());
         }
         status
     }
+
+    pub(super) fn apply_limits(&mut self, filter: &BoxFilter) {
+        self.templates
+            .truncate(filter.template_limit.unwrap_or(usize::MAX));
+        self.boxes.truncate(filter.limit.unwrap_or(usize::MAX));
+    }
 }
 
 impl BoxFilter {
+    /// Returns the filter for the labels of the zone `name`, which lack its prefix.
+    pub(super) fn restrict_to_zone(&self, name: &str) -> Self {
+        let mut filter = self.clone();
+        let flat = self.flat.as_deref().unwrap_or_default();
+        if let Some((prefix, label)) = flat.split_once('/')
+            && prefix.to_lowercase() == name.to_lowercase()
+        {
+            filter.flat = Some(label.to_owned());
+        }
+        // Each zone ranks the templates differently.
+        filter.template_limit.take_if(|limit| *limit > 0);
+        filter
+    }
+
     fn matches_box(&self, status: &BoxStatus) -> bool {
         let matches_flat = |text: &String| {
             let text = normalize_label(text).to_lowercase();
@@ -288,7 +313,6 @@ fn describe_release(report: &BoxReport) -> String {
     )
 }
 
-/// Returns the boxes, those with the most serious problems first, and then the slowest.
 fn describe_boxes(
     mesh: &Mesh,
     members: &[Arc<Member>],
@@ -361,6 +385,12 @@ fn describe_boxes(
         }
     };
     let mut boxes: Vec<_> = members.iter().map(describe_box).collect();
+    sort_boxes(&mut boxes);
+    boxes
+}
+
+/// Those with the most serious problems come first, and then the slowest.
+pub(super) fn sort_boxes(boxes: &mut [BoxStatus]) {
     boxes.sort_by_cached_key(|status| {
         let worst_kind = status.problems.first().map(|problem| problem.code);
         (
@@ -375,7 +405,6 @@ fn describe_boxes(
             create_sort_key(&status.label),
         )
     });
-    boxes
 }
 
 fn list_slowest_boxes(boxes: &[BoxStatus]) -> Vec<SlowBox> {
@@ -423,6 +452,11 @@ fn count_adoption(
         }
     };
     let mut adoptions: Vec<_> = templates.iter().map(describe_template).collect();
+    sort_templates(&mut adoptions);
+    adoptions
+}
+
+pub(super) fn sort_templates(adoptions: &mut [TemplateAdoption]) {
     adoptions.sort_by_key(|adoption| {
         (
             !adoption.is_staged,
@@ -430,7 +464,6 @@ fn count_adoption(
             adoption.cached_count,
         )
     });
-    adoptions
 }
 
 fn sum_totals(boxes: &[BoxStatus], wait_reports: &[WaitReport]) -> Totals {

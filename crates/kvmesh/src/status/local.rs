@@ -5,6 +5,7 @@ use std::sync::Arc;
 use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_engine::StateReuse;
+use kvmesh_log::zones::is_zone_linked;
 use kvmesh_net::log::Currency;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_node::NodeStatus;
@@ -58,7 +59,14 @@ pub struct Membership {
     pub id: NodeId,
     pub operator: PublicKey,
     pub label: Option<String>,
+    /// Of this box's zone.
     pub member_count: usize,
+    /// `None` in a site with one zone.
+    #[serde(default)]
+    pub zone: Option<String>,
+    /// The gateways of the other zones.
+    #[serde(default)]
+    pub other_gateway_ids: Vec<NodeId>,
     /// One for each open invitation that has enrolled a member.
     #[serde(default)]
     pub invitation_warnings: Vec<String>,
@@ -174,6 +182,11 @@ impl LocalStatus {
                 operator: mesh.operator_key(),
                 label: find_member(mesh.local_id()).map(|member| member.label.clone()),
                 member_count: members.len(),
+                zone: mesh.gateway().get_zone_name(),
+                other_gateway_ids: (mesh.gateway().list_zones().iter())
+                    .filter(|(id, _)| *id != mesh.log().zone())
+                    .flat_map(|(_, zone)| zone.iter_gateway_ids())
+                    .collect(),
                 invitation_warnings: list_invitation_warnings(mesh),
                 quorum_warnings: list_quorum_warnings(mesh, |id| {
                     probe.is_some_and(|probe| probe.silent_quorum_members.contains(id))
@@ -222,7 +235,7 @@ fn find_membership_problem(
         None => "The operator has closed the invitation of this box without it".to_owned(),
         Some(invitation) if is_refused && is_alone => format!(
             "The other boxes have never admitted this one. If the operator's `kvmesh invite --list` shows its invitation \
-             {invitation:?} as closed, it joined too late; otherwise their operator is not {operator:?}"
+             {invitation:?} as closed, it joined too late; otherwise they are in another zone, or their operator is not {operator:?}"
         ),
         Some(invitation) if is_refused => format!(
             "The other boxes no longer admit this one. If the operator's `kvmesh members` lists {id:?} as revoked, that is \
@@ -243,10 +256,18 @@ fn find_membership_problem(
             let summary = format!("No other box has answered at {join_addresses:?}");
             return (expects_peers && is_alone)
                 .then(|| Problem::new(ProblemKind::NotJoined, summary))
+                .or_else(|| find_link_problem(mesh))
                 .or_else(|| find_currency_problem(mesh.currency().get_currency()));
         }
     };
     Some(Problem::new(ProblemKind::NotAdmitted, summary))
+}
+
+fn find_link_problem(mesh: &Mesh) -> Option<Problem> {
+    let summary = "This box's zone is new or removed, so it may lack changes of the templates";
+    let log = mesh.log();
+    (!log.read(|register| is_zone_linked(register, log.zone())))
+        .then(|| Problem::new(ProblemKind::ZoneNotLinked, summary))
 }
 
 fn find_currency_problem(currency: Currency) -> Option<Problem> {

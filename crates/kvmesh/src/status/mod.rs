@@ -12,9 +12,10 @@ mod problems;
 mod protocol;
 mod quorum;
 mod report;
+pub mod site;
 pub mod waits;
 
-pub use poller::Poller;
+use poller::Poller;
 pub use problems::{Problem, ProblemKind};
 pub use protocol::answer_status_requests;
 pub use report::derive_non_sharing_fingerprint;

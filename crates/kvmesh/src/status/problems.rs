@@ -24,6 +24,7 @@ pub enum ProblemKind {
     #[serde(rename = "no_witness")]
     NoSyncedPeer,
     Isolated,
+    ZoneNotLinked,
     NotCurrent,
     WrongState,
     Unreachable,
@@ -63,6 +64,8 @@ impl ProblemKind {
                 "Start another box of the building, or have the operator revoke those that are gone for good."),
             Self::Isolated => ("Cut off",
                 "Check the box's Wi-Fi, and that other boxes are running. It catches up by itself unless the operator has revoked it, which `kvmesh doctor` tells."),
+            Self::ZoneNotLinked => ("Zone not linked",
+                "The operator checks `kvmesh zone list`, and closes the zone's invitation."),
             Self::NotCurrent => ("Templates not checked",
                 "It answers with the texts that it has, and keeps trying. Check its Wi-Fi. If that works, too many quorum members are off, which the operator's `kvmesh status --building` lists."),
             Self::WrongState => ("Sent wrong state",

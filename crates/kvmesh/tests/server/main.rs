@@ -35,3 +35,4 @@ mod tls;
 mod trust;
 mod user_input;
 mod waits;
+mod zones;

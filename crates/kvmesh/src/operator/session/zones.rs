@@ -1,0 +1,118 @@
+//! Confirms a command's change in the other zones of the site.
+
+use futures::executor::block_on;
+use kvmesh_core::identity::NodeId;
+use kvmesh_log::zones::{Zone, list_zones};
+use kvmesh_log::{Change, ZoneId};
+use kvmesh_net::operator::{ChangeError, ZoneFailure, check_zone_failures, list_other_zones};
+
+use super::OperatorSession;
+use crate::operator::requests::fetch_snapshot;
+use crate::operator::site::map_zones;
+use crate::terminal::run_with_progress;
+
+const ZONES_MESSAGE: &str = "Waiting until the other zones have saved the change";
+
+impl OperatorSession {
+    /// Returns the entries by which the other zones stop admitting the boxes `ids` of this one.
+    pub fn exclude_gateways(&self, zone_id: ZoneId, ids: &[NodeId]) -> Result<Change, ChangeError> {
+        let Some(mut zone) = Zone::from_register(&self.register, zone_id) else {
+            return Ok(Change::default());
+        };
+        ids.iter().for_each(|id| zone.exclude_box(*id));
+        match ids.iter().any(|id| zone.excluded_ids.contains(id)) {
+            true => (self.operator).sign_zone_change(&self.register, zone_id, Some(zone)),
+            false => Ok(Change::default()),
+        }
+    }
+
+    /// Like [`Self::submit_change`], for an addition to the directory. No promise depends on it, so
+    /// a zone that does not confirm it causes only a warning.
+    pub fn submit_addition(&self, change: Change) -> anyhow::Result<()> {
+        self.confirm_change(change.clone(), None)?;
+        let mut failures = self.confirm_in_other_zones(change)?;
+        failures.retain(|failure| failure.zone.is_linked);
+        warn_of_failures(&failures);
+        Ok(())
+    }
+
+    /// Call after this zone has confirmed `change`, which may be empty. Also updates the gateways.
+    pub fn update_site(&self, change: Change) -> anyhow::Result<()> {
+        let is_required = !change.entries.is_empty();
+        let mut failures = match self.confirm_in_other_zones(change) {
+            Ok(failures) => failures,
+            Err(error) if is_required => {
+                let cause = format!("cannot confirm it in the other zones: {error:#}");
+                return Err(ChangeError::Unconfirmed(cause).into());
+            }
+            Err(error) => {
+                eprintln!("warning: the gateways were not updated: {error:#}");
+                return Ok(());
+            }
+        };
+        let result = check_zone_failures(if is_required { &failures } else { &[] });
+        failures.retain(|failure| result.is_ok() || !failure.zone.is_linked);
+        warn_of_failures(&failures);
+        Ok(result?)
+    }
+
+    fn confirm_in_other_zones(&self, mut change: Change) -> anyhow::Result<Vec<ZoneFailure>> {
+        let register = fetch_snapshot(&self.client)?.register;
+        if list_zones(&register).is_empty() {
+            return Ok(Vec::new());
+        }
+        if let Some(update) = block_on(self.operator.plan_gateway_update(&self.client))? {
+            self.confirm_change(update.clone(), None)?;
+            change.entries.extend(update.entries);
+        }
+        if change.entries.is_empty() {
+            return Ok(Vec::new());
+        }
+        let mut zones = list_other_zones(&register, self.zone);
+        let (mut updates, mut failures) = (Change::default(), Vec::new());
+        for ((id, zone), result) in
+            std::iter::zip(zones.clone(), self.submit_to_zones(&zones, &change))
+        {
+            match result {
+                Ok(update) => updates.entries.extend(update.unwrap_or_default().entries),
+                Err(error) => {
+                    zones.retain(|(other, _)| *other != id);
+                    let cause = format!("{error:#}");
+                    failures.push(ZoneFailure { zone, cause });
+                }
+            }
+        }
+        if !updates.entries.is_empty() {
+            // A zone that misses these gets them from the gateways.
+            self.confirm_change(updates.clone(), None)?;
+            self.submit_to_zones(&zones, &updates);
+        }
+        Ok(failures)
+    }
+
+    /// Each result has the update of that zone's gateways, if it needs one.
+    fn submit_to_zones(
+        &self,
+        zones: &[(ZoneId, Zone)],
+        change: &Change,
+    ) -> Vec<anyhow::Result<Option<Change>>> {
+        let options = &self.options;
+        run_with_progress(ZONES_MESSAGE, || {
+            map_zones(zones, |(id, _)| {
+                // A gateway with an old card must not confirm alone, so it gets all checks.
+                let mut session = Self::open_in_zone(options, false, Some(*id), &[])?;
+                session.is_silent = true;
+                session.confirm_change(change.clone(), None)?;
+                Ok(block_on(
+                    session.operator.plan_gateway_update(&session.client),
+                )?)
+            })
+        })
+    }
+}
+
+fn warn_of_failures(failures: &[ZoneFailure]) {
+    for failure in failures {
+        eprintln!("warning: a zone gets this change only once a gateway reaches it: {failure}");
+    }
+}

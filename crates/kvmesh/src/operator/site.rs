@@ -1,0 +1,179 @@
+//! The zones of a site, as a command reaches them through its one box.
+
+use anyhow::{Context, bail};
+use clap::Args;
+use futures::executor::block_on;
+use kvmesh_core::identity::NodeId;
+use kvmesh_log::ZoneId;
+use kvmesh_log::zones::{Zone, list_zones};
+use kvmesh_net::operator::{MAX_CONCURRENT_ZONE_COUNT, Snapshot, find_route};
+
+use super::requests::fetch_snapshot;
+use crate::client::{Client, ClientOptions};
+use crate::terminal::format_table;
+
+#[derive(Args)]
+pub struct ZoneOption {
+    /// A zone that `kvmesh zone list` lists
+    #[arg(long = "zone", value_name = "NAME")]
+    pub zone_name: Option<String>,
+}
+
+pub struct Site {
+    client_options: ClientOptions,
+    /// Of the command's own box.
+    pub snapshot: Snapshot,
+    /// In name order. A site that never had a second zone has one without gateways.
+    pub zones: Vec<(ZoneId, Zone)>,
+}
+
+/// What a gateway of one zone has, or the command's own box.
+pub struct ZoneSnapshot<'a> {
+    pub id: ZoneId,
+    pub zone: &'a Zone,
+    pub snapshot: anyhow::Result<Snapshot>,
+}
+
+impl Site {
+    pub fn fetch(client_options: &ClientOptions) -> anyhow::Result<Self> {
+        let snapshot = fetch_snapshot(&client_options.connect()?)?;
+        let mut zones = list_zones(&snapshot.register);
+        if zones.iter().all(|(id, _)| *id != snapshot.zone) {
+            let name = match snapshot.zone {
+                ZoneId::FIRST => ZoneId::FIRST_NAME,
+                _ => "(unlisted)",
+            };
+            let zone = Zone {
+                name: name.to_owned(),
+                is_linked: snapshot.zone == ZoneId::FIRST,
+                ..Zone::default()
+            };
+            zones.push((snapshot.zone, zone));
+        }
+        Ok(Self {
+            client_options: client_options.clone(),
+            snapshot,
+            zones,
+        })
+    }
+
+    pub fn has_several_zones(&self) -> bool {
+        self.zones.len() > 1
+    }
+
+    /// Formats `rows`, whose first column is the zone. A site with one zone omits that.
+    pub fn format_table<const N: usize>(&self, rows: &[[String; N]]) -> String {
+        let start_index = usize::from(!self.has_several_zones());
+        format_table(&Vec::from_iter(rows.iter().map(|row| &row[start_index..])))
+    }
+
+    pub fn find_zone(&self, name: &str) -> anyhow::Result<&(ZoneId, Zone)> {
+        let is_match = |zone: &Zone| zone.name.to_lowercase() == name.to_lowercase();
+        (self.zones.iter().find(|(_, zone)| is_match(zone))).with_context(|| {
+            let names = Vec::from_iter(self.zones.iter().map(|(_, zone)| &zone.name));
+            format!("no zone is named {name:?}; the zones are {names:?}, and `kvmesh zone create` adds one")
+        })
+    }
+
+    /// Returns the zone that `option` names, or else that of the command's box.
+    pub fn select_zone(&self, option: &ZoneOption) -> anyhow::Result<ZoneId> {
+        match &option.zone_name {
+            Some(name) => Ok(self.find_zone(name)?.0),
+            None => Ok(self.snapshot.zone),
+        }
+    }
+
+    /// Fetches the zone that `option` names, or else all.
+    pub fn fetch_zones(&self, option: &ZoneOption) -> anyhow::Result<Vec<ZoneSnapshot<'_>>> {
+        let zones = match &option.zone_name {
+            Some(name) => std::slice::from_ref(self.find_zone(name)?),
+            None => &self.zones,
+        };
+        Ok(map_zones(zones, |(id, zone)| {
+            let connect = || connect_to_zone(&self.client_options, &self.snapshot, *id, &[]);
+            ZoneSnapshot {
+                id: *id,
+                zone,
+                snapshot: connect().and_then(|client| fetch_snapshot(&client)),
+            }
+        }))
+    }
+
+    /// Returns the one zone for which `is_match` holds, or else that of the command's box. Unless
+    /// `is_unique`, another zone could match too, so all must respond.
+    pub fn search_zones(
+        &self,
+        option: &ZoneOption,
+        subject: &str,
+        is_unique: bool,
+        is_match: impl Fn(&ZoneSnapshot) -> bool,
+    ) -> anyhow::Result<ZoneId> {
+        if option.zone_name.is_some() || !self.has_several_zones() {
+            return self.select_zone(option);
+        }
+        let zones = self.fetch_zones(option)?;
+        let matches: Vec<_> = zones.iter().filter(|zone| is_match(zone)).collect();
+        let silent_zone = (zones.iter()).find(|zone| zone.zone.is_linked && zone.snapshot.is_err());
+        match (&matches[..], silent_zone) {
+            ([_, _, ..], _) => bail!(
+                "nothing was changed: {subject:?} is in the zones {:?}; pass --zone",
+                Vec::from_iter(matches.iter().map(|zone| &zone.zone.name))
+            ),
+            ([zone], _) if is_unique || silent_zone.is_none() => Ok(zone.id),
+            (_, Some(zone)) => bail!(
+                "nothing was changed: the zone {:?} does not respond, and may have {subject:?}; pass --zone",
+                zone.zone.name
+            ),
+            _ => Ok(self.snapshot.zone),
+        }
+    }
+}
+
+/// Returns a client whose operator requests go to `zone`, on a route without the boxes
+/// `excluded_ids`. `snapshot` is that of the command's own box.
+pub fn connect_to_zone(
+    options: &ClientOptions,
+    snapshot: &Snapshot,
+    zone: ZoneId,
+    excluded_ids: &[NodeId],
+) -> anyhow::Result<Client> {
+    let mut client = options.connect()?;
+    if zone != snapshot.zone {
+        let name = Zone::from_register(&snapshot.register, zone).map(|zone| zone.name);
+        let name = name.context("the zone is removed, or the box has yet to learn of it")?;
+        let route = block_on(find_route(&client, zone, excluded_ids));
+        client.route = Some(route.with_context(|| format!("cannot reach the zone {name:?}"))?);
+    }
+    Ok(client)
+}
+
+/// Runs `operation` for several zones at once, because a silent one takes seconds.
+pub fn map_zones<'a, T: Send>(
+    zones: &'a [(ZoneId, Zone)],
+    operation: impl Fn(&'a (ZoneId, Zone)) -> T + Sync,
+) -> Vec<T> {
+    let run_batch = |batch: &'a [(ZoneId, Zone)]| {
+        std::thread::scope(|scope| {
+            let threads = Vec::from_iter(batch.iter().map(|zone| scope.spawn(|| operation(zone))));
+            let results = threads.into_iter().map(|thread| thread.join());
+            Vec::from_iter(results.map(|result| result.expect("a zone's thread panicked")))
+        })
+    };
+    (zones.chunks(MAX_CONCURRENT_ZONE_COUNT).flat_map(run_batch)).collect()
+}
+
+/// Returns the snapshots of the zones that respond, and warns of the others. Fails if none does.
+pub fn select_reachable_zones(
+    zones: Vec<ZoneSnapshot<'_>>,
+) -> anyhow::Result<Vec<(&Zone, Snapshot)>> {
+    let (is_only_zone, mut snapshots) = (zones.len() == 1, Vec::new());
+    for ZoneSnapshot { zone, snapshot, .. } in zones {
+        match snapshot {
+            Ok(snapshot) => snapshots.push((zone, snapshot)),
+            Err(error) if is_only_zone => return Err(error),
+            Err(_) if zone.gateways.is_empty() => {}
+            Err(error) => eprintln!("warning: the list is incomplete: {error:#}"),
+        }
+    }
+    Ok(snapshots)
+}

@@ -1,0 +1,221 @@
+//! The operator's commands in a site with the zones "main" and "east".
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::confirmed_changes::start_boxes;
+use crate::harness::{CHAT_PATH, TestBox, create_text, wait_until};
+
+struct Site {
+    main_boxes: Vec<TestBox>,
+    /// The first two are the gateways. Their labels repeat those of the first zone.
+    east_boxes: Vec<TestBox>,
+    key_option: String,
+}
+
+impl Site {
+    /// The first zone has published "first" before the second was added.
+    fn start(east_box_count: usize) -> Self {
+        let main_boxes = start_boxes(3);
+        let mut site = Self {
+            key_option: main_boxes[0].write_operator_key(),
+            main_boxes,
+            east_boxes: (0..east_box_count).map(|_| TestBox::new()).collect(),
+        };
+        site.publish_text("first");
+        site.run_command(&["zone", "create", "east"]);
+        let path = site.main_boxes[0].directory.path().join("east");
+        let path = path.to_str().unwrap();
+        let [first, second] = [0, 1].map(|index| site.get_address_option("join-address", index));
+        site.run_command(&["invite", path, "--zone", "east", &first, &second]);
+        for (index, test_box) in site.east_boxes.iter_mut().enumerate() {
+            let label = format!("{index}A");
+            test_box.run_json_command(&["join", path, "--label", &label, "--keep-invitation"]);
+            test_box.start_process();
+        }
+        for test_box in &site.east_boxes {
+            test_box.wait_for_members(east_box_count);
+        }
+        site.run_command(&["invite", "--close", path, "--yes"]);
+        site
+    }
+
+    fn get_address_option(&self, option: &str, index: usize) -> String {
+        let address = self.east_boxes[index].config.mesh.listen_address;
+        format!("--{option}={address}")
+    }
+
+    /// Runs it through a box that is no gateway.
+    #[track_caller]
+    fn run_command(&self, arguments: &[&str]) -> Value {
+        self.main_boxes[2].run_json_command(&[arguments, &[&self.key_option]].concat())
+    }
+
+    #[track_caller]
+    fn assert_failure(&self, arguments: &[&str], exit_status: i32, expected_message: &str) {
+        let output = self.main_boxes[2].run_command(&[arguments, &[&self.key_option]].concat());
+        let stderr = String::from_utf8(output.stderr).unwrap();
+        assert!(stderr.contains(expected_message), "{stderr}");
+        assert_eq!(output.status.code(), Some(exit_status), "{stderr}");
+    }
+
+    #[track_caller]
+    fn publish_text(&self, text: &str) {
+        self.main_boxes[1].publish_text(text, &[&self.key_option]);
+    }
+}
+
+fn get_text(test_box: &TestBox) -> Value {
+    let output = test_box.run_command(&["template", "show", "house", "--json"]);
+    serde_json::from_slice::<Value>(&output.stdout).unwrap()["text"].take()
+}
+
+fn wait_for_text(test_box: &TestBox, text: &str) {
+    wait_until("the box has the text", || {
+        (get_text(test_box) == text).then_some(())
+    });
+}
+
+fn list_fields(items: &Value, field: &str) -> Vec<Value> {
+    let items = items.as_array().unwrap().iter();
+    items.map(|item| item[field].clone()).collect()
+}
+
+#[test]
+fn edits_lists_and_the_building_view_cover_both_zones() {
+    let site = Site::start(3);
+    wait_for_text(&site.east_boxes[2], "first");
+    let text = create_text("rules", 600);
+    site.publish_text(&text);
+    let request =
+        json!({"model": "house", "max_tokens": 1, "messages": [{"role": "user", "content": "?"}]});
+    wait_until("a box of the new zone answers as current", || {
+        let response = site.east_boxes[2]
+            .post_json(CHAT_PATH, &request)
+            .parse_json();
+        (response["kvmesh"]["is_template_current"] == true).then_some(())
+    });
+    assert_eq!(get_text(&site.east_boxes[2]), text);
+
+    let zones = site.run_command(&["zone", "list"]);
+    assert_eq!(list_fields(&zones, "name"), ["east", "main"]);
+    assert_eq!(list_fields(&zones, "box_count"), [3, 3]);
+    assert_eq!(list_fields(&zones, "is_up_to_date"), [true, true]);
+    let members = site.run_command(&["members"]);
+    assert_eq!(
+        list_fields(&members, "zone"),
+        [["east"; 3], ["main"; 3]].concat()
+    );
+    assert_eq!(
+        site.east_boxes[2].get_json("/status")["membership"]["member_count"],
+        3
+    );
+
+    let status = site.run_command(&["status", "--building"]);
+    assert_eq!(status["totals"]["box_count"], 6);
+    assert_eq!(status["totals"]["usage_box_count"], 6, "{status}");
+    assert_eq!(status["templates"][0]["received_count"], 6);
+    assert_eq!(status["slowest_boxes"][0]["label"], "east/2A");
+    // A resident sees neither the other zone nor any usage.
+    let status = site.east_boxes[0].run_json_command(&["status", "--building"]);
+    assert_eq!(status["totals"]["box_count"], 3);
+    assert_eq!(status["totals"]["usage_box_count"], 0);
+}
+
+#[test]
+fn zone_without_gateways_is_named_and_catches_up_through_a_new_one() {
+    let mut site = Site::start(5);
+    for gateway in &mut site.east_boxes[..2] {
+        gateway.stop_process(Signal::KILL);
+    }
+    let path = site.main_boxes[2].write_file("house.txt", "second");
+    site.assert_failure(&["template", "publish", &path, "--yes"], 3, "\n  east: ");
+    assert_eq!(get_text(&site.east_boxes[4]), "first");
+    site.east_boxes[1].start_process();
+    wait_for_text(&site.east_boxes[4], "second");
+
+    site.run_command(&[
+        "zone",
+        "update",
+        "east",
+        &site.get_address_option("gateway", 3),
+    ]);
+    site.east_boxes[0].start_process();
+    site.east_boxes[1].stop_process(Signal::KILL);
+    site.publish_text("third");
+    wait_for_text(&site.east_boxes[4], "third");
+}
+
+#[test]
+fn gateway_of_another_zone_is_revoked_by_its_label() {
+    let site = Site::start(4);
+    site.assert_failure(&["revoke", "0A", "--yes"], 1, "pass --zone");
+    site.run_command(&["revoke", "0A", "--zone", "east", "--yes"]);
+    site.east_boxes[3].wait_for_members(3);
+    site.publish_text("second");
+    wait_for_text(&site.east_boxes[3], "second");
+    assert_eq!(get_text(&site.east_boxes[0]), "first");
+    let zones = site.run_command(&["zone", "list"]);
+    assert_eq!(
+        list_fields(&zones[0]["gateways"], "label"),
+        [Value::Null, "1A".into()]
+    );
+    assert_eq!(list_fields(&zones, "box_count"), [3, 3]);
+
+    // The last gateway is the only route, but must get no further text either.
+    let id = zones[0]["gateways"][1]["id"].as_str().unwrap();
+    site.assert_failure(&["revoke", id, "--yes"], 3, "its own has not revoked it");
+    let zones = site.run_command(&["zone", "list"]);
+    assert_eq!(list_fields(&zones, "is_reachable"), [false, true]);
+}
+
+#[test]
+fn box_that_moves_to_another_zone_forgets_its_members() {
+    let mut site = Site::start(2);
+    let path = site.main_boxes[0].directory.path().join("east-2");
+    let path = path.to_str().unwrap();
+    site.run_command(&["invite", path, "--zone", "EAST"]);
+    let moved_box = &mut site.main_boxes[1];
+    moved_box.stop_process(Signal::TERM);
+    moved_box.config.mesh.join_addresses.clear();
+    moved_box.assert_failure(&["relabel", "9Z", "--invitation", path], "another zone");
+    moved_box.run_json_command(&["join", path, "--replace", "--label", "9Z"]);
+    moved_box.start_process();
+    moved_box.wait_for_members(3);
+    wait_until("the box has the log of its new zone", || {
+        (moved_box.get_json("/status")["membership"]["zone"] == "east").then_some(())
+    });
+    let members = moved_box.run_json_command(&["members", "--zone", "east"]);
+    assert_eq!(list_fields(&members, "label"), ["0A", "1A", "9Z"]);
+}
+
+#[test]
+fn bad_zone_commands_change_nothing() {
+    let main_boxes = start_boxes(3);
+    let site = Site {
+        key_option: main_boxes[0].write_operator_key(),
+        main_boxes,
+        east_boxes: Vec::new(),
+    };
+    let path = site.main_boxes[0].directory.path().join("east");
+    let invite = ["invite", path.to_str().unwrap(), "--zone", "east"];
+    site.assert_failure(&invite, 1, "no zone is named \"east\"");
+    site.assert_failure(&["zone", "create", "a/b"], 1, "must have 1 to 32 bytes");
+    site.assert_failure(&["zone", "create", "Main"], 1, "already has the zone");
+    site.assert_failure(&["zone", "remove", "east", "--yes"], 1, "no zone is named");
+    assert_eq!(
+        list_fields(&site.run_command(&["zone", "list"]), "name"),
+        ["main"]
+    );
+    site.run_command(&["zone", "create", "east"]);
+    site.assert_failure(&["zone", "create", "East"], 1, "already has the zone");
+    site.assert_failure(&invite, 1, "pass --join-address");
+    let gateways: Vec<_> = (1..=5)
+        .map(|port| format!("--gateway=127.0.0.1:{port}"))
+        .collect();
+    let mut update = vec!["zone", "update", "east"];
+    update.extend(gateways.iter().map(String::as_str));
+    site.assert_failure(&update, 1, "the limit is 4");
+    assert!(!path.exists());
+    site.publish_text("a zone without an invitation delays nothing");
+}
