@@ -11,18 +11,21 @@ use kvmesh_core::identity::KeyPair;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::stand_in::StandInConfig;
 use kvmesh_engine::{EngineProfile, Message, Prompt, Role};
+use kvmesh_log::ZoneId;
+use kvmesh_log::zones::MAX_ZONE_COUNT;
 use kvmesh_net::mesh::{
     Credentials, Invitation, MAX_BOXES_PER_OPEN_INVITATION, MAX_MEMBER_COUNT, Operator,
     SignedChange,
 };
 use kvmesh_net::neighbors::NeighborConfig;
+use kvmesh_net::operator::NewZone;
 use kvmesh_node::{Policy, TokenSources};
 use kvmesh_platform::Disk;
-use kvmesh_sim::MacConfig;
+use kvmesh_sim::{MacConfig, list_gateway_nodes};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::links::{Routing, TrafficCounters};
+use crate::links::{Routing, TrafficCounters, create_link_config};
 use crate::policy::LabPolicy;
 use crate::workload::{LinkFault, Publication, Scenario};
 
@@ -30,7 +33,7 @@ use crate::workload::{LinkFault, Publication, Scenario};
 pub const QUEUE_CAPACITY: usize = 256;
 /// Leaves an invitation some room.
 const NODES_PER_INVITATION: usize = MAX_BOXES_PER_OPEN_INVITATION - 100;
-/// The node whose address the nodes of the first mesh join through.
+/// The node whose address the nodes of the first zone join through.
 pub const JOIN_NODE: usize = 0;
 /// The subdirectories of a data directory that survive a `wipe`.
 pub const IDENTITY_DIRECTORIES: [&str; 2] = ["identity", "records"];
@@ -59,9 +62,6 @@ pub struct ClusterSettings {
     pub routing: Routing,
     #[serde(default)]
     pub mac_config: MacConfig,
-    /// Whether each zone of the topology is a mesh of its own, with its own operator.
-    #[serde(default)]
-    pub has_separate_zones: bool,
 }
 
 impl ClusterSettings {
@@ -76,7 +76,6 @@ impl ClusterSettings {
             engine_profile: None,
             routing: Routing::Free,
             mac_config: MacConfig::default(),
-            has_separate_zones: false,
         }
     }
 
@@ -88,67 +87,93 @@ impl ClusterSettings {
         KeyPair::from_seed(self.derive_seed(&format!("node {node}")))
     }
 
-    /// Refuses settings with which the nodes cannot form their meshes.
+    /// Refuses settings with which the nodes cannot form their zones.
     pub fn validate(&self) -> Result<()> {
+        let (zone_size, zone_count) =
+            (self.get_zone_nodes(0).len(), self.list_join_nodes().count());
         ensure!(
-            self.get_mesh_size() <= MAX_MEMBER_COUNT,
-            "a mesh has at most {MAX_MEMBER_COUNT} members, but `nodes` is {}; use the topology `estate` with --separate-zones",
-            self.scenario.node_count
+            zone_size <= MAX_MEMBER_COUNT,
+            "a zone has at most {MAX_MEMBER_COUNT} members, but the first has {zone_size}; use the topology `estate`"
         );
         ensure!(
-            !self.has_separate_zones || self.policy != LabPolicy::Central,
-            "--policy central has one store for all nodes, so it excludes --separate-zones"
+            zone_count <= MAX_ZONE_COUNT,
+            "a site has at most {MAX_ZONE_COUNT} zones, but this one has {zone_count}"
+        );
+        ensure!(
+            zone_count == 1 || self.policy != LabPolicy::Central,
+            "--policy central has one store for all nodes, which an estate's {zone_count} zones cannot share"
         );
         Ok(())
     }
 
-    fn get_mesh_size(&self) -> usize {
-        let node_count = self.scenario.node_count;
-        if self.has_separate_zones {
-            self.scenario.topology.get_zone_size(node_count)
-        } else {
-            node_count
+    fn get_zone_size(&self) -> usize {
+        create_link_config(&self.scenario).get_zone_size()
+    }
+
+    pub fn has_several_zones(&self) -> bool {
+        self.scenario.node_count > self.get_zone_size()
+    }
+
+    /// The members of the zone of `node`.
+    pub fn get_zone_nodes(&self, node: usize) -> Range<usize> {
+        let start = node - node % self.get_zone_size();
+        start..self.scenario.node_count.min(start + self.get_zone_size())
+    }
+
+    /// The first node of each zone.
+    pub fn list_join_nodes(&self) -> impl Iterator<Item = usize> + use<> {
+        (0..self.scenario.node_count).step_by(self.get_zone_size())
+    }
+
+    /// The nodes through which the zone of `node` forms. In a site with zones, they are its gateways.
+    pub fn list_gateways(&self, node: usize) -> impl Iterator<Item = usize> + use<> {
+        let gateways = list_gateway_nodes(self.get_zone_nodes(node), self.get_zone_size());
+        gateways.take(1 + usize::from(self.has_several_zones()))
+    }
+
+    pub fn list_join_addresses(&self, node: usize) -> Vec<SocketAddr> {
+        (self
+            .list_gateways(node)
+            .map(|gateway| self.get_node_address(gateway)))
+        .collect()
+    }
+
+    fn get_zone_name(&self, node: usize) -> String {
+        match node / self.get_zone_size() {
+            0 => ZoneId::FIRST_NAME.to_owned(),
+            index => format!("zone-{index}"),
         }
     }
 
-    /// The members of the mesh of `node`. They join through the first.
-    pub fn get_mesh_nodes(&self, node: usize) -> Range<usize> {
-        let start = node - node % self.get_mesh_size();
-        start..self.scenario.node_count.min(start + self.get_mesh_size())
+    pub fn get_zone_id(&self, node: usize) -> ZoneId {
+        ZoneId::from_name(&self.get_zone_name(node))
     }
 
-    /// The first node of each mesh.
-    pub fn list_join_nodes(&self) -> impl Iterator<Item = usize> + use<> {
-        (0..self.scenario.node_count).step_by(self.get_mesh_size())
+    /// Returns the zones that the operator adds to the first.
+    pub fn list_new_zones(&self) -> Vec<NewZone> {
+        let describe_zone = |node| NewZone {
+            name: self.get_zone_name(node),
+            addresses: self.list_join_addresses(node),
+            invitation: self.create_invitation(node).id(),
+        };
+        self.list_join_nodes().skip(1).map(describe_zone).collect()
     }
 
-    /// The node through which the mesh of `member` gets a publication through `publisher`.
-    pub fn get_publisher(&self, publisher: usize, member: usize) -> usize {
-        let nodes = self.get_mesh_nodes(member);
-        nodes.start + publisher % self.get_mesh_size() % nodes.len()
-    }
-
-    /// The operator of the first mesh.
     pub fn create_operator(&self) -> Operator {
-        self.create_mesh_operator(JOIN_NODE)
-    }
-
-    /// The operator of the mesh of `node`.
-    pub fn create_mesh_operator(&self, node: usize) -> Operator {
-        let seed = self.derive_group_seed("operator", self.get_mesh_nodes(node).start);
-        Operator::new(KeyPair::from_seed(seed))
+        Operator::new(KeyPair::from_seed(self.derive_operator_seed()))
     }
 
     /// The invitation that enrols `node`, unless it joins with the open invitation.
     fn create_invitation(&self, node: usize) -> Invitation {
-        let offset = node - self.get_mesh_nodes(node).start;
+        let offset = node - self.get_zone_nodes(node).start;
         let seed = self.derive_group_seed("invitation", node - offset % NODES_PER_INVITATION);
-        self.create_mesh_operator(node).create_invitation(seed)
+        (self.create_operator()).create_zone_invitation(seed, self.get_zone_id(node))
     }
 
-    /// Returns an invitation that the lab does not close at the start.
+    /// Returns an invitation that the lab does not close at the start, to the last zone.
     pub fn create_open_invitation(&self) -> Invitation {
-        (self.create_operator()).create_invitation(self.derive_seed("open invitation"))
+        let zone = self.get_zone_id(self.scenario.node_count - 1);
+        (self.create_operator()).create_zone_invitation(self.derive_seed("open invitation"), zone)
     }
 
     pub fn create_credentials(&self, node: usize, label: String) -> Credentials {
@@ -159,11 +184,11 @@ impl ClusterSettings {
         )
     }
 
-    /// Closes the invitations of the mesh of `node`. The signatures of a node count only after
+    /// Closes the invitations of the zone of `node`. The signatures of a node count only after
     /// that. It also admits the nodes that start later.
     pub fn sign_invitation_closures(&self, node: usize) -> Result<Vec<SignedChange>> {
-        let operator = self.create_mesh_operator(node);
-        let nodes: Vec<_> = self.get_mesh_nodes(node).collect();
+        let operator = self.create_operator();
+        let nodes: Vec<_> = self.get_zone_nodes(node).collect();
         let sign_closure = |group: &[usize]| {
             let ids = group
                 .iter()

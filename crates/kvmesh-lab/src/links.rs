@@ -75,6 +75,7 @@ pub fn create_link_config(scenario: &Scenario) -> LinkConfig {
     LinkConfig {
         topology: scenario.topology,
         node_count: scenario.node_count,
+        estate_zone_size: scenario.zone_size.unwrap_or(kvmesh_sim::ESTATE_ZONE_SIZE),
         link_mbps: scenario.link_mbps,
         loss: scenario.loss,
         seed: scenario.seed,

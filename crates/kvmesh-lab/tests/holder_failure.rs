@@ -86,6 +86,7 @@ fn run_trial(
             name: "holder-failure".into(),
             node_count: 3,
             topology: Topology::Flat,
+            zone_size: None,
             link_mbps: [2.0, 8.0],
             loss: 0.02,
             flash_mb: 48.0,

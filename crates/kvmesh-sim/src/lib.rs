@@ -29,7 +29,10 @@ mod trace;
 pub use address::{Destination, get_node_address, get_node_ip, resolve_destination};
 pub use disk::{DiskFaults, ExternalDisk, ReadFault, SimDisk};
 pub use heap::{CountingAllocator, get_heap_bytes, release_free_memory};
-pub use link::{Counters, HwmpConfig, LinkConfig, LinkFault, LinkModel, MacConfig, Topology};
+pub use link::{
+    Counters, ESTATE_ZONE_SIZE, HwmpConfig, LinkConfig, LinkFault, LinkModel, MacConfig, Topology,
+    list_gateway_nodes,
+};
 pub use network::{DeliveryFaults, SimNetwork};
 pub use part_pool::PartPool;
 pub use runtime::{create_simulation_runtime, run_simulation};

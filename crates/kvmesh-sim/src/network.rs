@@ -158,7 +158,7 @@ impl SimNetwork {
         let mut node_count = config.node_count;
         if let Some(zone_index) = zone_index {
             model.restrict_to_zone(zone_index);
-            node_count = config.topology.get_zone_size(node_count);
+            node_count = config.get_zone_size();
         }
         crate::memo::enable_memoization(node_count * MEMO_SLOTS_PER_NODE);
         let seed = config.seed.rotate_left(32) ^ zone_index.unwrap_or(0) as u64;

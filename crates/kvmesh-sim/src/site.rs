@@ -69,7 +69,7 @@ impl Site {
 
     /// Runs `simulate` in virtual time, on a site with one network for each zone of `config`.
     pub fn run<T>(config: LinkConfig, port: u16, simulate: impl AsyncFnOnce(Self) -> T) -> T {
-        let zone_size = config.topology.get_zone_size(config.node_count);
+        let zone_size = config.get_zone_size();
         if config.node_count <= zone_size {
             return run_simulation(async { simulate(Self::new(config, port)).await });
         }

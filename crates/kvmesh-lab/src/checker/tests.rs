@@ -66,6 +66,7 @@ impl Fixture {
                 name: "test".into(),
                 node_count: NODE_COUNT,
                 topology: Topology::Building,
+                zone_size: None,
                 link_mbps: [2.0, 8.0],
                 loss: 0.0,
                 flash_mb: 48.0,

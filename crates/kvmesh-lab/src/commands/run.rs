@@ -50,9 +50,6 @@ pub struct ReplayOptions {
     /// Radios send up to 4 ms of queued frames in one turn
     #[arg(long)]
     link_aggregation: bool,
-    /// Each zone of an estate is a mesh of its own, in which the lab repeats every publication
-    #[arg(long)]
-    separate_zones: bool,
     /// Also write trace.jsonl, with every node's events
     #[arg(long)]
     write_trace: bool,
@@ -199,7 +196,6 @@ fn prepare_run(options: &ReplayOptions, node_port: u16) -> Result<(Workload, Clu
         has_retries: options.link_retries,
         has_aggregation: options.link_aggregation,
     };
-    settings.has_separate_zones = options.separate_zones;
     settings.validate()?;
     create_directory(&options.output_directory)?;
     // An earlier run's results must not pass for those of a run that fails.

@@ -118,6 +118,7 @@ pub async fn start_mesh(
         name: "up".into(),
         node_count,
         topology: Topology::Flat,
+        zone_size: None,
         link_mbps: [options.link_mbps; 2],
         loss: 0.0,
         flash_mb: options.flash_mb,

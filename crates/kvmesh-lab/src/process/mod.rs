@@ -6,7 +6,6 @@ mod node;
 mod port;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::fs::DirBuilder;
 use std::net::Ipv4Addr;
 use std::os::unix::fs::DirBuilderExt;
@@ -31,7 +30,7 @@ use self::node::NodeProcess;
 pub use self::port::PortReservation;
 use crate::cluster::{
     Answer, CACHE_DIRECTORIES, ChatRequest, Cluster, ClusterSettings, IDENTITY_DIRECTORIES,
-    ModelVariant, QUEUE_CAPACITY, wait_until_mesh_is_idle,
+    JOIN_NODE, ModelVariant, QUEUE_CAPACITY, wait_until_mesh_is_idle,
 };
 use crate::files::write_file;
 use crate::links::TrafficCounters;
@@ -68,8 +67,7 @@ pub struct ProcessCluster {
     engine: EngineSettings,
     directory: PathBuf,
     nodes: Vec<NodeProcess>,
-    /// By join node.
-    operators: BTreeMap<usize, Operator>,
+    operator: Operator,
     relay: Relay,
     client: reqwest::Client,
     outcome: RefCell<ProcessOutcome>,
@@ -95,10 +93,7 @@ impl ProcessCluster {
         let create_node = |node: usize| NodeProcess::new(directory.join(node.to_string()));
         Ok(Self {
             settings: settings.clone(),
-            operators: settings
-                .list_join_nodes()
-                .map(|node| (node, settings.create_mesh_operator(node)))
-                .collect(),
+            operator: settings.create_operator(),
             engine,
             nodes: (0..settings.scenario.node_count)
                 .map(create_node)
@@ -116,8 +111,11 @@ impl ProcessCluster {
             let credentials = (self.settings).create_credentials(node, format!("node-{node}"));
             credentials.save(&*self.get_disk(node)).await?;
         }
-        let (join_nodes, other_nodes): (Vec<_>, Vec<_>) =
-            (0..started_count).partition(|node| self.operators.contains_key(node));
+        let (join_nodes, other_nodes): (Vec<_>, Vec<_>) = (0..started_count).partition(|node| {
+            self.settings
+                .list_gateways(*node)
+                .any(|gateway| gateway == *node)
+        });
         for nodes in [join_nodes, other_nodes] {
             try_join_all(
                 nodes
@@ -134,13 +132,21 @@ impl ProcessCluster {
         Ok(())
     }
 
-    /// Requires the join nodes to be running.
+    /// Also joins the zones. Requires the gateways to be running.
     async fn close_invitations(&self) -> Result<()> {
-        for (&node, operator) in &self.operators {
+        let operator = &self.operator;
+        for node in self.settings.list_join_nodes() {
             let url = self.nodes[node].get_url();
             for closure in self.settings.sign_invitation_closures(node)? {
                 kvmesh::operator::apply_change(&url, operator, closure).await?;
             }
+        }
+        if self.settings.has_several_zones() {
+            let (url, zones) = (
+                self.nodes[JOIN_NODE].get_url(),
+                self.settings.list_new_zones(),
+            );
+            kvmesh::operator::add_zones(&url, operator, zones).await?;
         }
         Ok(())
     }
@@ -166,14 +172,14 @@ impl ProcessCluster {
 
     /// Expects that exactly the first `node_count` nodes are running.
     pub async fn wait_until_nodes_have_neighbors(&self, node_count: usize) -> Result<()> {
-        let expected_count = match self.settings.policy {
+        let max_expected_count = match self.settings.policy {
             LabPolicy::Central => 0,
-            _ => MIN_NEIGHBOR_COUNT
-                .min(self.settings.neighbor_count)
-                .min(node_count - 1),
+            _ => MIN_NEIGHBOR_COUNT.min(self.settings.neighbor_count),
         };
         let start_time = Instant::now();
         for (node, process) in self.nodes[..node_count].iter().enumerate() {
+            let zone = self.settings.get_zone_nodes(node);
+            let expected_count = max_expected_count.min(zone.end.min(node_count) - zone.start - 1);
             while client::count_reachable_neighbors(&self.client, &process.get_url()).await?
                 < expected_count
             {
@@ -258,10 +264,7 @@ impl ProcessCluster {
         config.http.listen_address = (Ipv4Addr::LOCALHOST, 0).into();
         config.http.queue_capacity = QUEUE_CAPACITY;
         config.mesh.listen_address = self.settings.get_node_address(node);
-        config.mesh.join_addresses = vec![
-            self.settings
-                .get_node_address(self.settings.get_mesh_nodes(node).start),
-        ];
+        config.mesh.join_addresses = self.settings.list_join_addresses(node);
         config.mesh.neighbor_count = self.settings.neighbor_count;
         config.lab.policy = Some(self.settings.node_policy);
         config.lab.engine_profile = self.settings.engine_profile;
@@ -309,8 +312,7 @@ impl Cluster for ProcessCluster {
     async fn publish_template(&self, publication: &Publication) -> Result<()> {
         let url = self.nodes[publication.node].get_url();
         let Publication { name, text, .. } = publication;
-        let operator = &self.operators[&self.settings.get_mesh_nodes(publication.node).start];
-        kvmesh::operator::publish_template(&url, operator, name, text).await
+        kvmesh::operator::publish_template(&url, &self.operator, name, text).await
     }
 
     async fn stop_node(&self, node: usize, is_power_off: bool) -> Result<()> {

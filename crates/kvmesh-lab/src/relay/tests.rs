@@ -16,6 +16,7 @@ fn start_relay() -> (Relay, [UdpSocket; 2]) {
         name: "relay".into(),
         node_count: 2,
         topology: Topology::Flat,
+        zone_size: None,
         link_mbps: [0.1, 0.1],
         loss: 0.0,
         flash_mb: 1.0,

@@ -4,14 +4,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::TryFutureExt;
-use futures::future::try_join_all;
-use tokio::time::timeout;
+use kvmesh_net::mesh::ChangeError;
+use tokio::time::{sleep, timeout};
 
 use super::{Phase, Task};
 use crate::evidence::TemplateVersion;
 use crate::workload::Publication;
 
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(600);
+const REPETITION_DELAY: Duration = Duration::from_secs(10);
 
 impl<'a> Phase<'a> {
     /// The edits of one template run one after another, so that their versions count from 1.
@@ -21,17 +22,9 @@ impl<'a> Phase<'a> {
         evidence
             .publications
             .push(self.add_timestamp(publication.clone()));
-        let settings = &self.replay.settings;
-        let publish = try_join_all(settings.list_join_nodes().map(|join_node| {
-            let node = settings.get_publisher(*node, join_node);
-            self.publish_in_mesh(Publication {
-                node,
-                ..publication.clone()
-            })
-        }))
-        .map_ok(drop);
+        let publish = self.confirm_publication(publication);
         if !self.cluster.selects_templates() {
-            return Box::pin(publish);
+            return Box::pin(publish.map_ok(drop));
         }
         let versions = evidence.template_versions.entry(name.clone()).or_default();
         let index = versions.len();
@@ -54,25 +47,37 @@ impl<'a> Phase<'a> {
         Box::pin(async move {
             let _guard = lock.lock().await;
             record_time(|version| &mut version.submitted_s);
-            publish.await?;
-            record_time(|version| &mut version.confirmed_s);
+            if publish.await? {
+                record_time(|version| &mut version.confirmed_s);
+            }
             Ok(())
         })
     }
 
-    async fn publish_in_mesh(self, publication: Publication) -> Result<()> {
+    /// Returns false if a zone of an estate stays unreachable, which a workload's faults may cause.
+    async fn confirm_publication(self, publication: &Publication) -> Result<bool> {
         let fault_lock = self.replay.nodes.borrow()[publication.node]
             .fault_lock
             .clone();
         drop(fault_lock.lock().await);
-        timeout(
-            PUBLICATION_TIMEOUT,
-            self.cluster.publish_template(&publication),
-        )
-        .await
-        .with_context(|| {
-            format!("the publication was not confirmed within {PUBLICATION_TIMEOUT:?}")
-        })?
+        let mut is_saved = false;
+        let publish = async {
+            while let Err(error) = self.cluster.publish_template(publication).await {
+                is_saved |= self.replay.settings.has_several_zones()
+                    && matches!(error.downcast_ref(), Some(ChangeError::Unconfirmed(_)));
+                if !is_saved {
+                    return Err(error);
+                }
+                sleep(REPETITION_DELAY).await;
+            }
+            Ok(true)
+        };
+        match timeout(PUBLICATION_TIMEOUT, publish).await {
+            Err(_) if is_saved => Ok(false),
+            result => result.with_context(|| {
+                format!("the publication was not confirmed within {PUBLICATION_TIMEOUT:?}")
+            })?,
+        }
     }
 
     /// Whether the latest publication of the template `name` has been confirmed.

@@ -42,7 +42,7 @@ pub struct Report {
     pub engine_profile: Option<EngineProfile>,
     pub routing: Routing,
     pub mac_config: kvmesh_sim::MacConfig,
-    pub has_separate_zones: bool,
+    pub zone_count: usize,
     pub is_simulated: bool,
     pub violations: BTreeMap<ViolationKind, usize>,
     /// Whether the policy breaks promises by design. The run fails regardless.
@@ -106,7 +106,7 @@ impl Report {
             engine_profile: settings.engine_profile,
             routing: settings.routing,
             mac_config: settings.mac_config,
-            has_separate_zones: settings.has_separate_zones,
+            zone_count: settings.list_join_nodes().count(),
             is_simulated: true,
             violations: ViolationKind::ALL
                 .map(|kind| (kind, select_kind(kind).count()))

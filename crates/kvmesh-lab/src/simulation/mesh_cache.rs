@@ -30,12 +30,8 @@ pub fn load_or_create_snapshot(directory: &Path, settings: &ClusterSettings) -> 
     let link_config = create_link_config(&settings.scenario);
     let key = blake3::hash(
         format!(
-            "{link_config:?} {:?} {:?} {policy} {} {} {}",
-            settings.mac_config,
-            settings.routing,
-            settings.node_port,
-            settings.neighbor_count,
-            settings.has_separate_zones
+            "{link_config:?} {:?} {:?} {policy} {} {}",
+            settings.mac_config, settings.routing, settings.node_port, settings.neighbor_count
         )
         .as_bytes(),
     );

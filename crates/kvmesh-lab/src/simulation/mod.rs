@@ -9,7 +9,6 @@ mod mesh_cache;
 mod progress;
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,8 +51,7 @@ pub struct SimulatedCluster {
     engine_wrapper: Option<EngineWrapper>,
     /// The nodes that form the mesh before the first event.
     founding_nodes: Vec<usize>,
-    /// By join node.
-    operators: BTreeMap<usize, Operator>,
+    operator: Operator,
     site: Site,
     /// By node index. `None` while a node is stopped or starting.
     nodes: RefCell<Vec<Option<Node>>>,
@@ -159,10 +157,7 @@ impl SimulatedCluster {
             is_compact,
             engine_wrapper: None,
             founding_nodes: (0..node_count).collect(),
-            operators: settings
-                .list_join_nodes()
-                .map(|node| (node, settings.create_mesh_operator(node)))
-                .collect(),
+            operator: settings.create_operator(),
             site,
             nodes: RefCell::new(vec![None; node_count]),
             traces: RefCell::new(vec![Vec::new(); node_count]),
@@ -195,11 +190,17 @@ impl SimulatedCluster {
                 .map(|node| self.close_invitations(node)),
         )
         .await?;
+        if self.settings.has_several_zones() {
+            let (operator, zones) = (self.operator.clone(), self.settings.list_new_zones());
+            let mesh = self.get_mesh(JOIN_NODE)?;
+            let add_zones = async move { Ok(operator.add_zones(&mesh, &zones).await?) };
+            (self.run_on_node(JOIN_NODE, add_zones).await).context("cannot add the zones")?;
+        }
         tokio::time::sleep(COMMISSIONING_PERIOD).await;
         Ok(())
     }
 
-    /// The meshes form at the same time.
+    /// The zones form at the same time.
     async fn start_founding_nodes(&self, start_interval: Duration) -> Result<()> {
         let start_mesh = async |nodes: &[usize]| {
             for &node in nodes {
@@ -211,7 +212,7 @@ impl SimulatedCluster {
         };
         let meshes = self
             .founding_nodes
-            .chunk_by(|left, right| self.settings.get_mesh_nodes(*left).contains(right));
+            .chunk_by(|left, right| self.settings.get_zone_nodes(*left).contains(right));
         try_join_all(meshes.map(start_mesh)).await.map(drop)
     }
 
@@ -219,7 +220,7 @@ impl SimulatedCluster {
     async fn close_invitations(&self, node: usize) -> Result<()> {
         for closure in self.settings.sign_invitation_closures(node)? {
             let mesh = self.get_mesh(node)?;
-            let operator = self.operators[&node].clone();
+            let operator = self.operator.clone();
             let submit = async move {
                 let confirmation = operator.submit_change(&mesh, &closure.into(), None).await?;
                 confirmation
@@ -239,7 +240,7 @@ impl SimulatedCluster {
     }
 
     pub fn operator(&self) -> &Operator {
-        &self.operators[&JOIN_NODE]
+        &self.operator
     }
 
     pub fn settings(&self) -> &ClusterSettings {
@@ -311,7 +312,7 @@ impl Cluster for SimulatedCluster {
     async fn publish_template(&self, publication: &Publication) -> Result<()> {
         let Publication { node, name, text } = publication.clone();
         let mesh = self.get_mesh(node)?;
-        let operator = self.operators[&self.settings.get_mesh_nodes(node).start].clone();
+        let operator = self.operator.clone();
         self.run_on_node(node, async move {
             Ok(operator.publish_template(&mesh, &name, &text).await?)
         })
@@ -353,10 +354,7 @@ impl Cluster for SimulatedCluster {
             },
             locator: None,
         };
-        let join_addresses = vec![
-            self.settings
-                .get_node_address(self.settings.get_mesh_nodes(node).start),
-        ];
+        let join_addresses = self.settings.list_join_addresses(node);
         let baseline = Baseline::new(&self.settings, node);
         match &mut *self.waiting_baselines.borrow_mut() {
             Some(baselines) => baselines.push(baseline.clone()),

@@ -40,6 +40,13 @@ pub struct Scenario {
     #[serde(rename = "nodes")]
     pub node_count: usize,
     pub topology: Topology,
+    /// Replaces the 500 nodes in each zone of an estate.
+    #[serde(
+        default,
+        rename = "zone_nodes",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub zone_size: Option<usize>,
     pub link_mbps: [f64; 2],
     pub loss: f64,
     /// Each node's cache budget in units of 10^6 bytes.

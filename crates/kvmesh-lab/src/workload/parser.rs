@@ -9,8 +9,8 @@ use serde::Deserialize;
 
 use super::text::{TOKEN_BYTES, generate_text};
 use super::{
-    EventKind, Fault, FaultAction, LinkFault, PromptEvent, Publication, Scenario, Workload,
-    WorkloadEvent,
+    EventKind, Fault, FaultAction, LinkFault, PromptEvent, Publication, Scenario, Topology,
+    Workload, WorkloadEvent,
 };
 
 const MAX_NODE_COUNT: usize = 10_000;
@@ -107,6 +107,13 @@ impl Parser {
         let [low_mbps, high_mbps] = scenario.link_mbps;
         check_range("nodes", scenario.node_count, 1, MAX_NODE_COUNT)?;
         check_range("link_mbps[0]", low_mbps, 0.001, high_mbps)?;
+        if let Some(zone_size) = scenario.zone_size {
+            ensure!(
+                scenario.topology == Topology::Estate,
+                "zone_nodes needs the topology `estate`"
+            );
+            check_range("zone_nodes", zone_size, 1, MAX_NODE_COUNT)?;
+        }
         check_range("loss", scenario.loss, 0.0, 0.5)?;
         check_range("flash_mb", scenario.flash_mb, 0.0, 1e9)?;
         check_range("duration_s", scenario.duration_s, 0.001, MAX_TIME_S)?;

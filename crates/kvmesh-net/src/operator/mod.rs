@@ -6,6 +6,7 @@ mod reconfiguration;
 mod requests;
 mod zones;
 
+use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,7 +15,9 @@ use kvmesh_core::identity::KeyPair;
 use kvmesh_log::Change;
 use kvmesh_log::client_profiles::sign_profile;
 use kvmesh_log::templates::{EditBase, EditRequest, TemplateEdit, sign_edit};
+use kvmesh_log::zones::list_zones;
 use kvmesh_records::MeshView;
+use parking_lot::Mutex;
 
 use crate::log::QUORUM_TIMEOUT;
 pub use protocol::{ChangeError, ChangeTarget, EncodedChange, Request, Response, Route};
@@ -23,7 +26,7 @@ pub use requests::{
     Snapshot, fetch_blob, fetch_snapshot, probe_boxes, read_quorum, restore_change,
 };
 pub use zones::{
-    MAX_CONCURRENT_ZONE_COUNT, ZoneFailure, ZoneTarget, check_zone_failures, find_route,
+    MAX_CONCURRENT_ZONE_COUNT, NewZone, ZoneFailure, ZoneTarget, check_zone_failures, find_route,
     identify_gateways, list_other_zones,
 };
 
@@ -33,6 +36,8 @@ pub struct Operator {
     signer: kvmesh_records::Operator,
     /// Orders the edits of [`Self::edit_template`] in place of a clock, which a simulation lacks.
     edit_count: Arc<AtomicU64>,
+    /// By template, in a site with zones: the last edit, if a zone has yet to confirm it.
+    unconfirmed_edits: Arc<Mutex<BTreeMap<String, (TemplateEdit, Change)>>>,
 }
 
 impl Deref for Operator {
@@ -55,6 +60,7 @@ impl Operator {
         Self {
             signer: kvmesh_records::Operator::new(key_pair),
             edit_count: Arc::default(),
+            unconfirmed_edits: Arc::default(),
         }
     }
 
@@ -116,7 +122,8 @@ impl Operator {
             .await
     }
 
-    /// Like [`Self::publish_template`], for any edit.
+    /// Like [`Self::publish_template`], for any edit. Repeating one that a zone has not confirmed
+    /// creates no new version.
     pub async fn edit_template(
         &self,
         target: &impl ChangeTarget,
@@ -124,8 +131,16 @@ impl Operator {
         edit: TemplateEdit,
     ) -> Result<(), ChangeError> {
         let snapshot = self.read_snapshot(target).await?;
-        let change = self.sign_edit(&snapshot, name, edit)?;
-        self.submit_site_change(target, &change).await
+        let last_edit = self.unconfirmed_edits.lock().remove(name);
+        let change = match last_edit {
+            Some((last_edit, change)) if last_edit == edit => change,
+            _ => self.sign_edit(&snapshot, name, edit.clone())?,
+        };
+        let result = self.submit_site_change(target, &change).await;
+        if result.is_err() && !list_zones(&snapshot.register).is_empty() {
+            (self.unconfirmed_edits.lock()).insert(name.to_owned(), (edit, change));
+        }
+        result
     }
 
     /// Like [`Self::publish_template`], for a client profile. Without `text`, removes it.

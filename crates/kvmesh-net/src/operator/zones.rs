@@ -61,6 +61,14 @@ pub async fn identify_gateways(
     }
 }
 
+pub struct NewZone {
+    pub name: String,
+    /// Of its gateways.
+    pub addresses: Vec<SocketAddr>,
+    /// The one that enrols them.
+    pub invitation: PublicKey,
+}
+
 /// A zone that has not confirmed a change.
 #[derive(Debug)]
 pub struct ZoneFailure {
@@ -155,6 +163,23 @@ impl Operator {
         Ok(entry.map_err(ChangeError::create_refusal)?.into())
     }
 
+    /// Returns the entries by which the other zones stop admitting the boxes `ids` of `zone_id`.
+    pub fn sign_exclusion(
+        &self,
+        register: &Register,
+        zone_id: ZoneId,
+        ids: &[NodeId],
+    ) -> Result<Change, ChangeError> {
+        let Some(mut zone) = Zone::from_register(register, zone_id) else {
+            return Ok(Change::default());
+        };
+        ids.iter().for_each(|id| zone.exclude_box(*id));
+        match ids.iter().any(|id| zone.excluded_ids.contains(id)) {
+            true => self.sign_zone_change(register, zone_id, Some(zone)),
+            false => Ok(Change::default()),
+        }
+    }
+
     /// Returns the change that lists the present gateways of the zone of `target`, if one is needed.
     /// It links the zone, so call it once that has a quorum with the site's log.
     pub async fn plan_gateway_update(
@@ -243,21 +268,27 @@ impl Operator {
         Ok((updates, failures))
     }
 
-    /// Adds the zone `name`, whose gateways enrol with `invitation`, without prompts or a replica.
-    pub async fn add_zone(
+    /// Adds `zones` without prompts or a replica.
+    pub async fn add_zones(
         &self,
         target: &impl ChangeTarget,
-        name: &str,
-        addresses: &[SocketAddr],
-        invitation: PublicKey,
+        zones: &[NewZone],
     ) -> Result<(), ChangeError> {
         let snapshot = self.read_snapshot(target).await?;
-        let (id, mut register) = (ZoneId::from_name(name), snapshot.register.clone());
-        let mut change = self.sign_new_zone(&snapshot, &register, name, addresses)?;
-        register.extend(change.entries.iter().cloned());
-        let mut zone = Zone::from_register(&register, id).expect("the zone was added");
-        zone.add_invitation(invitation);
-        (change.entries).extend(self.sign_zone_change(&register, id, Some(zone))?.entries);
+        let (mut register, mut change) = (snapshot.register.clone(), Change::default());
+        for new_zone in zones {
+            let creation =
+                self.sign_new_zone(&snapshot, &register, &new_zone.name, &new_zone.addresses)?;
+            register.extend(creation.entries);
+            let id = ZoneId::from_name(&new_zone.name);
+            let mut zone = Zone::from_register(&register, id).expect("the zone was added");
+            zone.add_invitation(new_zone.invitation);
+            register.extend(self.sign_zone_change(&register, id, Some(zone))?.entries);
+        }
+        let entries = register
+            .iter()
+            .filter(|entry| !snapshot.register.contains(&entry.id()));
+        change.entries.extend(entries.cloned());
         self.submit_site_change(target, &change).await
     }
 }

@@ -6,7 +6,7 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_log::zones::Zone;
 use kvmesh_log::{Change, Key, ZoneId};
 use kvmesh_net::mesh::{ChangeError, Credentials, Invitation, Mesh, MeshConfig};
-use kvmesh_net::operator::{Route, ZoneTarget, fetch_snapshot, find_route};
+use kvmesh_net::operator::{NewZone, Route, ZoneTarget, fetch_snapshot, find_route};
 use kvmesh_sim::{LinkConfig, LinkFault, get_node_address};
 
 use crate::cluster::{
@@ -66,15 +66,12 @@ async fn start_unlinked_site(seed: u64) -> Cluster {
     let is_formed = |mesh: &Mesh| mesh.get_members().len() == ZONE_SIZE;
     cluster.wait_until(0..ZONE_SIZE, 60, is_formed).await;
     cluster.publish_template(OFFICE, "first").await.unwrap();
-    for index in [4, 8] {
-        let (name, id) = (
-            ZONE_NAMES[index / ZONE_SIZE],
-            create_invitation(&cluster, index).id(),
-        );
-        let addresses = [index, index + 1].map(get_node_address);
-        let addition = (cluster.operator).add_zone(&cluster.meshes[0], name, &addresses, id);
-        addition.await.unwrap();
-    }
+    let zones = [4, 8].map(|index| NewZone {
+        name: ZONE_NAMES[index / ZONE_SIZE].into(),
+        addresses: [index, index + 1].map(get_node_address).into(),
+        invitation: create_invitation(&cluster, index).id(),
+    });
+    (cluster.operator.add_zones(&cluster.meshes[0], &zones).await).unwrap();
     for index in ZONE_SIZE..BOX_COUNT {
         start_zone_box(&mut cluster, index).await;
     }

@@ -25,7 +25,7 @@ pub(crate) use backbone::{CABLE_LATENCY, CablePacket};
 pub use counters::{CLASS_COUNT, Counters, LabelCounters, NO_LABEL, NodeCounters, Volume};
 pub use hwmp::HwmpConfig;
 pub use mac::MacConfig;
-pub use topology::{LinkConfig, Topology};
+pub use topology::{ESTATE_ZONE_SIZE, LinkConfig, Topology, list_gateway_nodes};
 
 use crate::address::{Destination, resolve_destination};
 use backbone::{Backbone, Cable};

@@ -8,9 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::counters::CLASS_COUNT;
 
-const ESTATE_ZONE_SIZE: usize = 500;
-/// Within a zone, the nodes that have a cable.
-const GATEWAY_OFFSETS: [usize; 2] = [0, 250];
+pub const ESTATE_ZONE_SIZE: usize = 500;
 const RADIO_RANGE: f64 = 2.3;
 const FRAME_OVERHEAD_NS: u64 = 200_000;
 const MEAN_BURST_NS: f64 = 10e6;
@@ -24,20 +22,18 @@ pub enum Topology {
     Estate,
 }
 
-impl Topology {
-    /// The size of a full zone. Radios of different zones neither reach nor disturb each other.
-    pub fn get_zone_size(self, node_count: usize) -> usize {
-        match self {
-            Self::Flat | Self::Building => node_count.max(1),
-            Self::Estate => ESTATE_ZONE_SIZE,
-        }
-    }
+/// Returns the nodes of `zone` that have a cable: the first, and the middle one of a full zone.
+pub fn list_gateway_nodes(zone: Range<usize>, zone_size: usize) -> impl Iterator<Item = usize> {
+    let gateways = (zone.start..zone.end).step_by(zone_size.div_ceil(2));
+    gateways.take(2)
 }
 
 #[derive(Clone, Debug)]
 pub struct LinkConfig {
     pub topology: Topology,
     pub node_count: usize,
+    /// Only for [`Topology::Estate`].
+    pub estate_zone_size: usize,
     /// The rates at quality 0 and 1.
     pub link_mbps: [f64; 2],
     /// Each link's mean loss is uniform between 0 and twice this value.
@@ -46,10 +42,19 @@ pub struct LinkConfig {
 }
 
 impl LinkConfig {
+    /// The size of a full zone. Radios of different zones neither reach nor disturb each other.
+    pub fn get_zone_size(&self) -> usize {
+        match self.topology {
+            Topology::Flat | Topology::Building => self.node_count.max(1),
+            Topology::Estate => self.estate_zone_size,
+        }
+    }
+
     /// Lossless links of 8 Mbps between all pairs.
     pub fn flat(node_count: usize) -> Self {
         Self {
             topology: Topology::Flat,
+            estate_zone_size: ESTATE_ZONE_SIZE,
             node_count,
             link_mbps: [8.0, 8.0],
             loss: 0.0,
@@ -125,7 +130,7 @@ impl Graph {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(config.seed);
         let mut links = Vec::new();
         let mut adjacency = vec![Vec::new(); node_count];
-        let zone_size = config.topology.get_zone_size(node_count);
+        let zone_size = config.get_zone_size();
         let mut interference = vec![false; node_count * zone_size];
         let [low_mbps, high_mbps] = config.link_mbps;
         for first in 0..node_count {
@@ -183,11 +188,7 @@ impl Graph {
 
     /// The nodes with a cable in the zone of `node`.
     pub fn list_gateways(&self, node: usize) -> impl Iterator<Item = usize> + use<> {
-        let zone = self.get_zone(node);
-        let gateways = GATEWAY_OFFSETS.map(|offset| zone.start + offset);
-        gateways
-            .into_iter()
-            .filter(move |gateway| zone.contains(gateway))
+        list_gateway_nodes(self.get_zone(node), self.zone_size)
     }
 
     /// Gives two nodes the same label if they reach each other while `failed_nodes` do not forward.

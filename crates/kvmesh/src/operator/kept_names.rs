@@ -60,7 +60,9 @@ impl LeavingNames {
                 add_list(&mut change, session, register, author, value)?;
             }
         }
-        let exclusion = session.exclude_gateways(session.zone, &self.authors)?;
+        let exclusion = session
+            .operator
+            .sign_exclusion(register, session.zone, &self.authors)?;
         change.entries.extend(exclusion.entries);
         session.submit_change(change, None)?;
         self.close_lists(session, records).map_err(|error| {

@@ -196,7 +196,11 @@ fn open_revocation_session(options: &RevokeOptions) -> anyhow::Result<OperatorSe
         "The zone of the gateway {id:?} is reachable through no other. Disconnect that gateway from the other zones permanently?"
     ))?;
     let session = OperatorSession::open(change_options, false)?;
-    session.submit_addition(session.exclude_gateways(zone, &[id])?)?;
+    session.submit_addition(
+        session
+            .operator
+            .sign_exclusion(&session.register, zone, &[id])?,
+    )?;
     Err(ChangeError::Unconfirmed(format!(
         "the other zones no longer admit the box, but its own has not revoked it: {error:#}. \
          Repeat `kvmesh revoke {id}` once another gateway responds, or with the --url of a box in that zone"

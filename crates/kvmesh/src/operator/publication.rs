@@ -2,6 +2,7 @@
 
 use futures::executor::block_on;
 use kvmesh_net::mesh::{Operator, SignedChange};
+use kvmesh_net::operator::NewZone;
 use tokio::task::spawn_blocking;
 
 use crate::client::Client;
@@ -34,4 +35,10 @@ pub async fn apply_change(
     confirmation
         .quorum_error
         .map_or(Ok(()), |error| Err(error.into()))
+}
+
+/// Adds `zones` through the box at `url`, and links those whose gateways respond.
+pub async fn add_zones(url: &str, operator: &Operator, zones: Vec<NewZone>) -> anyhow::Result<()> {
+    let (client, operator) = (Client::new(url, None), operator.clone());
+    Ok(spawn_blocking(move || block_on(operator.add_zones(&client, &zones))).await??)
 }

@@ -1,7 +1,6 @@
 //! Confirms a command's change in the other zones of the site.
 
 use futures::executor::block_on;
-use kvmesh_core::identity::NodeId;
 use kvmesh_log::zones::{Zone, list_zones};
 use kvmesh_log::{Change, ZoneId};
 use kvmesh_net::operator::{ChangeError, ZoneFailure, check_zone_failures, list_other_zones};
@@ -14,18 +13,6 @@ use crate::terminal::run_with_progress;
 const ZONES_MESSAGE: &str = "Waiting until the other zones have saved the change";
 
 impl OperatorSession {
-    /// Returns the entries by which the other zones stop admitting the boxes `ids` of this one.
-    pub fn exclude_gateways(&self, zone_id: ZoneId, ids: &[NodeId]) -> Result<Change, ChangeError> {
-        let Some(mut zone) = Zone::from_register(&self.register, zone_id) else {
-            return Ok(Change::default());
-        };
-        ids.iter().for_each(|id| zone.exclude_box(*id));
-        match ids.iter().any(|id| zone.excluded_ids.contains(id)) {
-            true => (self.operator).sign_zone_change(&self.register, zone_id, Some(zone)),
-            false => Ok(Change::default()),
-        }
-    }
-
     /// Like [`Self::submit_change`], for an addition to the directory. No promise depends on it, so
     /// a zone that does not confirm it causes only a warning.
     pub fn submit_addition(&self, change: Change) -> anyhow::Result<()> {
