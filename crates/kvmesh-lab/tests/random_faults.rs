@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use kvmesh_lab::cluster::ClusterSettings;
-use kvmesh_lab::fuzz::{Case, FuzzOutcome, count_faults, generate_case, run_case};
+use kvmesh_lab::fuzz::{
+    Case, FuzzOutcome, count_faults, generate_case, generate_estate_case, run_case,
+};
 use kvmesh_lab::policy::LabPolicy;
 use kvmesh_lab::soak::{generate_soak_case, run_soak};
 
@@ -98,6 +100,33 @@ fn fixed_seeds_keep_every_promise_and_exercise_every_check_and_fault() {
         "wiped_blocks",
     ];
     assert_eq!(injected_faults, expected_faults.into());
+}
+
+#[test]
+fn fixed_estates_keep_every_promise() {
+    let mut case_counts = std::collections::BTreeMap::<_, usize>::new();
+    for seed in 0..4 {
+        let outcome = run_content(&generate_estate_case(seed, None));
+        assert!(
+            outcome.failures.is_empty(),
+            "seed {seed}: {:#?}",
+            outcome.failures
+        );
+        case_counts.extend(
+            outcome
+                .case_counts
+                .into_iter()
+                .filter(|(_, count)| *count > 0),
+        );
+    }
+    for check in [
+        "confirmed_change",
+        "site_log",
+        "surviving_change",
+        "zone_members",
+    ] {
+        assert!(case_counts.contains_key(check), "{check}");
+    }
 }
 
 /// Each file is a case that once failed, named after its cause.

@@ -15,7 +15,6 @@ use kvmesh_core::trace::Event;
 use super::holdings::Holding;
 use super::servability::list_servable_holdings;
 use super::{Intervals, Run, subtract_periods};
-use crate::cluster::JOIN_NODE;
 
 const MAX_CATALOG_DELAY_S: f64 = 30.0;
 /// For the blocks from before a power cut of all nodes, after which every catalog is rebuilt at once.
@@ -169,7 +168,7 @@ fn find_join_time_s(run: &Run, node: usize) -> f64 {
     (run.evidence.traces[node].iter())
         .find(|event| matches!(&event.value, Event::NeighborsChanged { neighbors } if !neighbors.is_empty()))
         .map_or(run.evidence.end_s, |event| event.time_s)
-        .min(find_connection_time_s(run, [node, JOIN_NODE], 0.0))
+        .min(find_connection_time_s(run, [node, run.settings.get_zone_nodes(node).start], 0.0))
 }
 
 /// The start of the first connection of `nodes` after `time_s` that lasted [`MIN_CONNECTION_S`].

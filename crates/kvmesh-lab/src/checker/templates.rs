@@ -93,7 +93,40 @@ fn get_versions<'a>(run: &'a Run, prompt: &PromptEvidence) -> &'a [TemplateVersi
 
 /// Whether the node had to have `version` when it inserted the template of `prompt`.
 fn is_required(run: &Run, prompt: &PromptEvidence, version: &TemplateVersion) -> bool {
-    let publisher = run.settings.get_publisher(version.node, prompt.node);
+    if run
+        .settings
+        .get_zone_nodes(prompt.node)
+        .contains(&version.node)
+    {
+        return is_required_from(run, prompt, version, version.node);
+    }
+    // Another zone gets the edit through any gateway that has no fault meanwhile.
+    let period = version.submitted_s..version.confirmed_s;
+    let has_edit = |gateway: &usize| {
+        let periods = [period.clone()];
+        run.timeline
+            .subtract_outages([version.node, *gateway], periods.to_vec())
+            == periods
+    };
+    let mut gateways = run.settings.list_gateways(prompt.node).filter(has_edit);
+    gateways.any(|gateway| is_required_from(run, prompt, version, gateway))
+        || has_read_quorum(run, prompt, version)
+}
+
+/// A read that began after the confirmation meets the write's quorum.
+fn has_read_quorum(run: &Run, prompt: &PromptEvidence, version: &TemplateVersion) -> bool {
+    prompt.template.is_template_current == Some(true)
+        && list_return_times_s(run, prompt.node, MAX_UNNOTICED_PAUSE_S)
+            .any(|time_s| (version.confirmed_s..=prompt.sent_s).contains(&time_s))
+}
+
+/// Like [`is_required`], if `publisher` had `version` at its confirmation.
+fn is_required_from(
+    run: &Run,
+    prompt: &PromptEvidence,
+    version: &TemplateVersion,
+    publisher: usize,
+) -> bool {
     let connections = run.timeline.subtract_outages(
         [prompt.node, publisher],
         [version.confirmed_s..prompt.sent_s].into(),
@@ -101,10 +134,6 @@ fn is_required(run: &Run, prompt: &PromptEvidence, version: &TemplateVersion) ->
     let had_time = connections
         .iter()
         .any(|period| period.end - period.start > MAX_PROPAGATION_S);
-    // A read that began after the confirmation meets the write's quorum.
-    let has_read_quorum = prompt.template.is_template_current == Some(true)
-        && list_return_times_s(run, prompt.node, MAX_UNNOTICED_PAUSE_S)
-            .any(|time_s| (version.confirmed_s..=prompt.sent_s).contains(&time_s));
     // Whatever it states, a started node that has no link fault must wait for the edit.
     let (timeline, end_s) = (&run.timeline, get_wait_end_s(prompt));
     let had_to_catch_up = timeline.get_stops(prompt.node).iter().any(|stop| {
@@ -113,7 +142,7 @@ fn is_required(run: &Run, prompt: &PromptEvidence, version: &TemplateVersion) ->
             && timeline.subtract_outages([prompt.node, publisher], vec![period.clone()]) == [period]
             && !timeline.was_separated(prompt.node, &(version.confirmed_s..end_s))
     });
-    had_time || has_read_quorum || had_to_catch_up
+    had_time || has_read_quorum(run, prompt, version) || had_to_catch_up
 }
 
 /// When `node` was started, or resumed from a pause of over `min_pause_s`.
@@ -141,7 +170,7 @@ fn is_cut_off(run: &Run, prompt: &PromptEvidence) -> bool {
             .subtract_outages([prompt.node, other], vec![period])
             .is_empty()
     };
-    let members = run.settings.get_mesh_nodes(prompt.node);
+    let members = run.settings.get_zone_nodes(prompt.node);
     members.len() > 1
         && members
             .filter(|other| *other != prompt.node)

@@ -16,7 +16,8 @@ use super::outcome::{
 use crate::checker::{CaseCounts, WorstDelays};
 use crate::files::{create_directory, read_text_file};
 use crate::fuzz::{
-    Case, FaultCounts, FuzzOutcome, count_faults, generate_case, generate_collusion_case, run_case,
+    Case, FaultCounts, FuzzOutcome, count_faults, generate_case, generate_collusion_case,
+    generate_estate_case, run_case,
 };
 use crate::links::Routing;
 
@@ -36,6 +37,9 @@ pub struct FuzzOptions {
     /// once it has the revocation
     #[arg(long = "collusion", conflicts_with = "case_paths")]
     has_collusion: bool,
+    /// Makes each seed an estate of two to four small zones
+    #[arg(long = "estate", conflicts_with_all = ["case_paths", "has_collusion"])]
+    is_estate: bool,
     /// The number of seeds to run at once
     #[arg(long = "jobs", value_name = "COUNT", default_value = "1")]
     job_count: NonZero<usize>,
@@ -71,6 +75,8 @@ pub fn fuzz_seeds(options: FuzzOptions) -> Result<ExitCode> {
     }
     let generate_content = if options.has_collusion {
         generate_collusion_case
+    } else if options.is_estate {
+        generate_estate_case
     } else {
         generate_case
     };

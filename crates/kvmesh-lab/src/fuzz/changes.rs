@@ -12,11 +12,14 @@ use kvmesh_log::quorum::{QuorumSet, compute_write_size};
 use kvmesh_log::templates::{TemplateEdit, TemplateEntries, TemplateHistory};
 use kvmesh_log::{Entry, HISTORY_LENGTH, Key, NameHash, Register};
 use kvmesh_net::mesh::Mesh;
-use kvmesh_net::operator::{self, ChangeTarget, Snapshot, fetch_snapshot, read_quorum};
+use kvmesh_net::operator::{
+    self, ChangeError, ChangeTarget, Route, Snapshot, fetch_snapshot, find_route, read_quorum,
+};
 use tokio::time::{Instant, timeout};
 
 use super::Findings;
 use super::case::Edit;
+use crate::cluster::ClusterSettings;
 use crate::simulation::SimulatedCluster;
 
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -70,6 +73,61 @@ pub enum Request {
     CloseInvitation,
 }
 
+impl Request {
+    /// Returns a node of the zone that first confirms the change, if it is made through `node`.
+    fn select_zone_node(&self, node: usize, node_count: usize) -> usize {
+        match self {
+            Self::Revoke { node, .. } => *node,
+            Self::CloseInvitation => node_count - 1,
+            _ => node,
+        }
+    }
+}
+
+/// The node of a command, or a gateway of another zone that it reaches.
+#[derive(Clone)]
+struct RoutedMesh {
+    mesh: Mesh,
+    route: Option<Route>,
+}
+
+impl ChangeTarget for RoutedMesh {
+    async fn send_request(
+        &self,
+        request: operator::Request,
+    ) -> Result<operator::Response, ChangeError> {
+        let request = match self.route {
+            Some(route) => route.wrap_request(&request),
+            None => request,
+        };
+        self.mesh.send_request(request).await
+    }
+}
+
+async fn connect_to_zone(
+    cluster: &SimulatedCluster,
+    node: usize,
+    zone_node: usize,
+    request: &Request,
+) -> Result<RoutedMesh> {
+    let (mesh, zone) = (
+        cluster.get_mesh(node)?,
+        cluster.settings().get_zone_id(zone_node),
+    );
+    if mesh.log().zone() == zone {
+        return Ok(RoutedMesh { mesh, route: None });
+    }
+    let excluded_ids = match request {
+        Request::Revoke { id, .. } => vec![*id],
+        _ => Vec::new(),
+    };
+    let connect = async move {
+        let route = Some(find_route(&mesh, zone, &excluded_ids).await?);
+        Ok(RoutedMesh { mesh, route })
+    };
+    cluster.run_on_node(node, connect).await
+}
+
 #[derive(Default)]
 pub struct ChangeLog {
     /// In order of signing.
@@ -88,34 +146,47 @@ impl ChangeLog {
         findings: &Findings,
     ) {
         let submit = async {
-            let mesh = cluster.get_mesh(node)?;
+            let settings = cluster.settings();
+            let zone_node = request.select_zone_node(node, cluster.count_nodes());
+            let mesh = connect_to_zone(cluster, node, zone_node, &request).await?;
             let snapshot = self
-                .read_snapshot(cluster, node, &request, findings)
+                .read_snapshot(cluster, node, mesh.clone(), &request, findings)
                 .await?;
             let (change, signed) = self.sign_change(cluster, node, request, &snapshot)?;
             let index = self.changes.borrow().len();
             self.changes.borrow_mut().push(change);
-            let target = mesh.clone();
+            let (target, site_change) = (mesh.clone(), signed.select_site_wide_part());
             let submit = async move {
                 let request = operator::Request::Submit {
                     change: (&signed).into(),
                     base: None,
                 };
-                Ok(target.send_request(request).await?)
+                target.send_request(request).await?;
+                Ok(fetch_snapshot(&target).await?.get_active_sets().sets)
             };
-            cluster.run_on_node(node, submit).await?;
-            let sets = [
-                snapshot.get_active_sets().sets,
-                mesh.log().get_active_sets().sets,
-            ]
-            .concat();
-            self.check_replicas(cluster, index, &sets, findings);
+            let later_sets = cluster.run_on_node(node, submit).await?;
+            let sets = [snapshot.get_active_sets().sets, later_sets].concat();
+            let change = self.changes.borrow()[index].clone();
+            self.check_replicas(cluster, index, &change, zone_node, &sets, findings);
             // Without a set, the command reports the change as confirmed only after it has named one.
             let confirm = || {
                 self.changes.borrow_mut()[index]
                     .confirmation_time
                     .get_or_insert_with(Instant::now);
             };
+            if settings.has_several_zones() && !site_change.entries.is_empty() {
+                let (operator, own_mesh) = (cluster.operator().clone(), mesh.mesh.clone());
+                let submit =
+                    async move { Ok(operator.submit_site_change(&own_mesh, &site_change).await?) };
+                cluster.run_on_node(node, submit).await?;
+                let site_part = Change {
+                    record: Bytes::new(),
+                    ..change
+                };
+                for zone_node in settings.list_join_nodes() {
+                    self.check_replicas(cluster, index, &site_part, zone_node, &[], findings);
+                }
+            }
             if !sets.is_empty() || self.changes.borrow()[index].entries.is_empty() {
                 confirm();
             }
@@ -131,10 +202,11 @@ impl ChangeLog {
         &self,
         cluster: &SimulatedCluster,
         node: usize,
+        mesh: RoutedMesh,
         request: &Request,
         findings: &Findings,
     ) -> Result<Snapshot> {
-        let (mesh, start_time) = (cluster.get_mesh(node)?, Instant::now());
+        let start_time = Instant::now();
         let revoked_id = match request {
             Request::Revoke { id, .. } => Some(*id),
             _ => None,
@@ -212,11 +284,11 @@ impl ChangeLog {
                 let edit = self.plan_edit(register, &name, &edit);
                 sign_edit(name, edit.context("the edit does not apply")?)?
             }
-            Request::Revoke { node, id } => (
-                Subject::Revocation(node),
-                operator.sign_revocation(id)?.into(),
-                [None, None],
-            ),
+            Request::Revoke { node, id } => {
+                let mut signed = operator.sign_exclusion(register, snapshot.zone, &[id])?;
+                signed.records = operator.sign_revocation(id)?.encoded.into();
+                (Subject::Revocation(node), signed, [None, None])
+            }
             Request::CloseInvitation => {
                 let signed = operator.sign_invitation_closure(
                     &snapshot.members_view,
@@ -270,17 +342,19 @@ impl ChangeLog {
         change.texts[usize::from(is_staged)].clone()
     }
 
-    /// Looks for a change that was just confirmed in the files that would survive a power cut.
+    /// Looks for a change that was just confirmed in the files that would survive a power cut, in
+    /// the zone of `zone_node`.
     /// `sets` are those that its node knew at the signing or the confirmation.
     fn check_replicas(
         &self,
         cluster: &SimulatedCluster,
         index: usize,
+        change: &Change,
+        zone_node: usize,
         sets: &[QuorumSet],
         findings: &Findings,
     ) {
         let changes = self.changes.borrow();
-        let change = &changes[index];
         let has_change = |node: &usize| {
             let files = cluster
                 .network()
@@ -295,7 +369,7 @@ impl ChangeLog {
                 && change.blobs.iter().all(|blob| is_saved(blob))
                 && (change.record.is_empty() || replacements.any(|other| is_saved(&other.record)))
         };
-        let holder_ids: Vec<_> = (0..cluster.count_nodes())
+        let holder_ids: Vec<_> = (cluster.settings().get_zone_nodes(zone_node))
             .filter(has_change)
             .map(|node| cluster.settings().derive_node_key(node).public_key())
             .collect();
@@ -325,7 +399,17 @@ impl ChangeLog {
 
     /// `mesh` must have every confirmed change, its text within the history length, and no earlier
     /// one in effect.
-    pub fn check_final_records(&self, node: usize, mesh: &Mesh, findings: &Findings) {
+    pub fn check_final_records(
+        &self,
+        node: usize,
+        mesh: &Mesh,
+        settings: &ClusterSettings,
+        findings: &Findings,
+    ) {
+        let (zone_nodes, last_node) = (
+            settings.get_zone_nodes(node),
+            settings.scenario.node_count - 1,
+        );
         let changes = self.changes.borrow();
         for (index, change) in changes.iter().enumerate() {
             let accepted_changes = changes[index..]
@@ -348,8 +432,12 @@ impl ChangeLog {
                         && (accepted_changes.skip(1).count() > HISTORY_LENGTH
                             || blobs.all(|blob| log.has_blob(&blob)))
                 }
-                Subject::Revocation(_) | Subject::InvitationClosure => {
-                    has_member_record(mesh, &change.record)
+                Subject::Revocation(revoked_node) => {
+                    has_member_record(mesh, &change.record) == zone_nodes.contains(revoked_node)
+                        && mesh.log().read(|register| change.is_in_register(register))
+                }
+                Subject::InvitationClosure => {
+                    has_member_record(mesh, &change.record) == zone_nodes.contains(&last_node)
                 }
             };
             findings.check("surviving_change", is_present, || {

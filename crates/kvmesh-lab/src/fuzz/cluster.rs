@@ -236,7 +236,13 @@ impl<'a> FaultyCluster<'a> {
                 if let Subject::Revocation(node) = change.subject {
                     let revocation = self.revocation.get_or_init(|| {
                         let id = self.settings.derive_node_key(node).public_key();
-                        Revocation::new(node, id, change.record.clone(), self.inner.count_nodes())
+                        Revocation::new(
+                            node,
+                            id,
+                            change.record.clone(),
+                            self.settings.get_zone_nodes(node),
+                            self.inner.count_nodes(),
+                        )
                     });
                     revocation.poll_nodes(&self.inner, self.get_time_s());
                     break;
@@ -319,6 +325,7 @@ impl<'a> FaultyCluster<'a> {
             evidence,
             timeline: &timeline,
             revoked_node: revocation.node,
+            zone_nodes: revocation.zone_nodes.clone(),
             known_periods: &revocation.get_known_periods(),
         };
         checker.check_members(&self.findings);

@@ -1,5 +1,8 @@
 //! Checks that the mesh has recovered at the end of a case.
 
+use std::collections::BTreeSet;
+
+use kvmesh_log::zones::SiteInventory;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_node::Node;
 
@@ -13,7 +16,7 @@ struct Member {
     mesh: Mesh,
 }
 
-/// Every running member has the confirmed changes, lists every other member, and has a neighbor.
+/// Every running member has the confirmed changes, lists the others of its zone, and has a neighbor.
 pub fn check_final_state(
     cluster: &SimulatedCluster,
     revoked_node: Option<usize>,
@@ -31,10 +34,37 @@ pub fn check_final_state(
         .filter(|node| Some(*node) != revoked_node)
         .filter_map(get_member)
         .collect();
-    for member in &members {
-        change_log.check_final_records(member.index, &member.mesh, findings);
-        check_member_list(member, &members, findings);
-        check_neighbors(member, &members, findings);
+    let settings = cluster.settings();
+    let is_same_zone =
+        |left: &Member, right: &Member| settings.get_zone_nodes(left.index).contains(&right.index);
+    for zone_members in members.chunk_by(is_same_zone) {
+        for member in zone_members {
+            change_log.check_final_records(member.index, &member.mesh, settings, findings);
+            check_member_list(member, zone_members, findings);
+            check_neighbors(member, zone_members, findings);
+        }
+    }
+    if settings.has_several_zones() {
+        check_zones(&members, findings);
+    }
+}
+
+/// Unconfirmed edits cross the cable too, and members do not.
+fn check_zones(members: &[Member], findings: &Findings) {
+    let list_ids = |member: &Member| {
+        (member.mesh.log()).read(|register| SiteInventory::new(register, &Default::default()).ids)
+    };
+    let all_ids: BTreeSet<_> = members.iter().flat_map(list_ids).collect();
+    for member in members {
+        let (index, zone) = (member.index, member.mesh.log().zone());
+        let missing_ids = &all_ids - &list_ids(member);
+        findings.check("site_log", missing_ids.is_empty(), || {
+            format!("node {index} lacks the entries {missing_ids:?} at the end")
+        });
+        let is_separate = (member.mesh.get_members().iter()).all(|other| other.zone == zone);
+        findings.check("zone_members", is_separate, || {
+            format!("node {index} lists a member of another zone")
+        });
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use kvmesh_sim::list_gateway_nodes;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
@@ -24,15 +25,31 @@ const FAILING_HOLDER_COUNT: usize = 6;
 /// Returns a case in which all faults but those of disks and deliveries have ended before the end.
 /// One node is dishonest.
 pub fn generate_case(seed: u64, node_count: Option<usize>) -> String {
-    generate_case_with(seed, node_count, false)
+    generate_case_with(seed, node_count, None, false)
 }
 
 /// Like [`generate_case`], but a node that is to be revoked colludes with another dishonest node.
 pub fn generate_collusion_case(seed: u64, node_count: Option<usize>) -> String {
-    generate_case_with(seed, node_count, true)
+    generate_case_with(seed, node_count, None, true)
 }
 
-fn generate_case_with(seed: u64, node_count: Option<usize>, has_collusion: bool) -> String {
+/// Like [`generate_case`], for an estate of two to four zones. Faults also strike whole zones and
+/// their gateways. `node_count` is rounded down to equal zones of at least five nodes.
+pub fn generate_estate_case(seed: u64, node_count: Option<usize>) -> String {
+    let mut rng = Xoshiro256PlusPlus::seed_from_u64(!seed);
+    let zone_count = rng.random_range(2..=4);
+    let zone_size = node_count.map_or(rng.random_range(5..=10), |count| {
+        (count / zone_count).max(5)
+    });
+    generate_case_with(seed, Some(zone_count * zone_size), Some(zone_size), false)
+}
+
+fn generate_case_with(
+    seed: u64,
+    node_count: Option<usize>,
+    zone_size: Option<usize>,
+    has_collusion: bool,
+) -> String {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let max_node_count = *[6, 12, 48].choose(&mut rng).expect("not empty");
     let node_count = node_count.unwrap_or(rng.random_range(3..=max_node_count));
@@ -46,8 +63,12 @@ fn generate_case_with(seed: u64, node_count: Option<usize>, has_collusion: bool)
         "flash_mb": ([3, 10, 48].choose(&mut rng)),
         "seed": seed,
     });
+    if let Some(zone_size) = zone_size {
+        (scenario["topology"], scenario["zone_nodes"]) = ("estate".into(), zone_size.into());
+    }
     let mut generator = Generator {
         rng,
+        zone_size,
         node_count,
         time_s: 0.0,
         writer: CaseWriter::default(),
@@ -92,6 +113,8 @@ struct Flapping {
 struct Generator {
     rng: Xoshiro256PlusPlus,
     node_count: usize,
+    /// Only for an estate.
+    zone_size: Option<usize>,
     time_s: f64,
     writer: CaseWriter,
     stopped_nodes: BTreeSet<usize>,
@@ -129,7 +152,15 @@ impl Generator {
         let mut spare_nodes: Vec<usize> = (1..self.node_count).collect();
         spare_nodes.shuffle(&mut self.rng);
         spare_nodes.truncate(self.node_count - 3);
-        if self.rng.random() {
+        if let Some(zone_size) = self.zone_size {
+            // The same holds for each zone. Its second gateway may be revoked, but is not late.
+            let gateway_offset = zone_size.div_ceil(2);
+            spare_nodes
+                .retain(|node| [gateway_offset, zone_size - 1].contains(&(node % zone_size)));
+            let revoked_node = spare_nodes.pop();
+            spare_nodes.retain(|node| node % zone_size != gateway_offset);
+            self.roles.revoked_node = revoked_node.filter(|_| self.rng.random());
+        } else if self.rng.random() {
             self.roles.revoked_node = spare_nodes.pop();
         }
         if self.rng.random_bool(0.4) {
@@ -416,6 +447,13 @@ impl Generator {
     }
 
     fn choose_fault_nodes(&mut self) -> Vec<usize> {
+        if let Some(zone_size) = self.zone_size.filter(|_| self.rng.random_bool(0.3)) {
+            let start = zone_size * self.rng.random_range(0..self.node_count / zone_size);
+            return match self.rng.random() {
+                true => (start..start + zone_size).collect(),
+                false => list_gateway_nodes(start..start + zone_size, zone_size).collect(),
+            };
+        }
         if self.rng.random() {
             return vec![*self.recent_nodes.choose(&mut self.rng).expect("not empty")];
         }

@@ -2,6 +2,7 @@
 //! revoked node's request for a block.
 
 use std::cell::{Ref, RefCell};
+use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -11,7 +12,6 @@ use kvmesh_core::key::Scope;
 use super::Findings;
 use super::changes::has_member_record;
 use crate::checker::{Intervals, Timeline};
-use crate::cluster::JOIN_NODE;
 use crate::simulation::SimulatedCluster;
 
 const MAX_REVOCATION_DELAY_S: f64 = 60.0;
@@ -21,17 +21,26 @@ pub struct Revocation {
     pub node: usize,
     id: NodeId,
     record: Bytes,
+    /// Only these get the record.
+    pub zone_nodes: Range<usize>,
     /// By node index: when its process had the record.
     known_periods: RefCell<Vec<Intervals>>,
 }
 
 impl Revocation {
-    pub fn new(node: usize, id: NodeId, record: Bytes, node_count: usize) -> Self {
+    pub fn new(
+        node: usize,
+        id: NodeId,
+        record: Bytes,
+        zone_nodes: Range<usize>,
+        node_count: usize,
+    ) -> Self {
         Self {
             node,
             id,
             record,
             known_periods: RefCell::new(vec![Intervals::default(); node_count]),
+            zone_nodes,
         }
     }
 
@@ -40,7 +49,7 @@ impl Revocation {
     }
 
     pub fn list_members(&self) -> impl Iterator<Item = usize> {
-        (0..self.known_periods.borrow().len()).filter(|node| *node != self.node)
+        self.zone_nodes.clone().filter(|node| *node != self.node)
     }
 
     /// Notes the nodes that have received the record since the last call.
@@ -116,7 +125,7 @@ impl Revocation {
                     timeline.subtract_outages([source, receiver], known_periods[source].to_vec());
                 for node in [source, receiver] {
                     if rejoining_nodes.contains(&node) {
-                        periods = timeline.subtract_outages([node, JOIN_NODE], periods);
+                        periods = timeline.subtract_outages([node, self.zone_nodes.start], periods);
                     }
                 }
                 for period in periods {

@@ -13,6 +13,7 @@ pub struct ContactChecker<'a> {
     pub evidence: &'a Evidence,
     pub timeline: &'a Timeline,
     pub revoked_node: usize,
+    pub zone_nodes: Range<usize>,
     /// By node index: when its process had the revocation.
     pub known_periods: &'a [Intervals],
 }
@@ -105,7 +106,9 @@ impl ContactChecker<'_> {
     }
 
     fn list_members(&self) -> impl Iterator<Item = usize> {
-        (0..self.known_periods.len()).filter(|node| *node != self.revoked_node)
+        self.zone_nodes
+            .clone()
+            .filter(|node| *node != self.revoked_node)
     }
 
     fn list_contacts(&self, receiver: usize, sender: usize) -> impl Iterator<Item = &Timed<Event>> {
@@ -166,6 +169,7 @@ mod tests {
             evidence: &evidence,
             timeline: &Timeline::new(&case.workload.scenario, &evidence),
             revoked_node: 1,
+            zone_nodes: 0..4,
             known_periods: &known_periods,
         };
         checker.check_members(&findings);

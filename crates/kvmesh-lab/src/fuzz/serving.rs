@@ -45,6 +45,11 @@ pub async fn probe_holders(case: &Case, cluster: &FaultyCluster<'_>, record_prob
             let mut requesters = nodes.iter().cycle().skip(event.line).take(nodes.len());
             let requester = requesters.find(|(index, node)| {
                 index != holder
+                    && cluster
+                        .inner
+                        .settings()
+                        .get_zone_nodes(*holder)
+                        .contains(index)
                     && node.model_info().fingerprint == holder_node.model_info().fingerprint
             });
             let (Some((requester, requester_node)), Some(mesh)) = (requester, holder_node.mesh())
