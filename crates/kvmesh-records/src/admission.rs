@@ -105,3 +105,24 @@ pub fn is_invitation_full<'a>(
             .count()
             >= MAX_BOXES_PER_OPEN_INVITATION
 }
+
+/// Whether a new box is refused, at least if it has one particular open invitation.
+pub fn is_zone_full<'a>(
+    records: &'a RecordSet,
+    unlisted_invitations: impl ExactSizeIterator<Item = &'a PublicKey>,
+) -> bool {
+    let members = records.members().values();
+    if members.len() + unlisted_invitations.len() < MAX_BOXES_PER_OPEN_INVITATION {
+        return false;
+    }
+    let mut counts = BTreeMap::<_, usize>::new();
+    let invitations = members
+        .map(|member| &member.invitation)
+        .chain(unlisted_invitations);
+    invitations.for_each(|invitation| *counts.entry(invitation).or_default() += 1);
+    counts.retain(|invitation, _| !records.is_invitation_closed(invitation));
+    records.members().len() >= MAX_MEMBER_COUNT
+        || counts
+            .values()
+            .any(|count| *count >= MAX_BOXES_PER_OPEN_INVITATION)
+}

@@ -20,7 +20,7 @@ mod topic;
 mod view;
 mod zone;
 
-pub use admission::{Admission, MAX_BOXES_PER_OPEN_INVITATION, is_invitation_full};
+pub use admission::{Admission, MAX_BOXES_PER_OPEN_INVITATION, is_invitation_full, is_zone_full};
 pub use closure::ClosureCandidates;
 pub use content::{Content, Member, MemberRecord, MembershipBody};
 pub use credentials::{Certificate, Credentials, Invitation, MAX_LABEL_BYTES};

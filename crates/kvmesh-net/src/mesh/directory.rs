@@ -10,7 +10,7 @@ use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::sync::Link;
 use kvmesh_platform::timing::advance_deadline;
-use kvmesh_records::{Certificate, MAX_MEMBER_COUNT, Member, is_invitation_full};
+use kvmesh_records::{Certificate, MAX_MEMBER_COUNT, Member, is_invitation_full, is_zone_full};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -46,7 +46,11 @@ impl PeerDirectory for Mutex<State> {
             }
             return false;
         }
-        let is_member = state.unlisted_peers.len() < MAX_MEMBER_COUNT
+        let is_member = state
+            .unlisted_peers
+            .len()
+            .max(state.records.members().len())
+            < MAX_MEMBER_COUNT
             && !is_invitation_full(
                 &state.records,
                 &certificate.invitation,
@@ -73,6 +77,11 @@ impl PeerDirectory for Mutex<State> {
 
     fn is_foreign_peer(&self, peer: &NodeId) -> bool {
         self.lock().zone_boundary.contains_peer(peer)
+    }
+
+    fn is_full(&self) -> bool {
+        let state = self.lock();
+        is_zone_full(&state.records, state.unlisted_peers.values())
     }
 
     fn list_direct_peers(&self) -> Vec<NodeId> {

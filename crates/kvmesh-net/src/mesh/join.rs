@@ -275,6 +275,7 @@ impl Mesh {
             id: peer,
             copy_count,
             path_load,
+            ..
         } = identification;
         self.lock_state().has_lossy_join_path |= copy_count > 1;
         if copy_count > 1 {

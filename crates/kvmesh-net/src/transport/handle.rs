@@ -203,12 +203,20 @@ impl Transport {
 
     /// Asks the box at `address` for its ID. Later traffic authenticates the answer.
     pub async fn identify_peer(&self, address: SocketAddr, timeout: Duration) -> Option<NodeId> {
+        Some(self.request_identification(address, timeout).await?.id)
+    }
+
+    pub async fn request_identification(
+        &self,
+        address: SocketAddr,
+        timeout: Duration,
+    ) -> Option<Identification> {
         let schedule = IdentifySchedule {
             duration: timeout,
             request_count: IDENTIFY_REQUEST_COUNT,
             probe_count: 0,
         };
-        Some(self.identify_on_schedule(address, schedule).await?.id)
+        self.identify_on_schedule(address, schedule).await
     }
 
     /// Like [`Transport::identify_peer`], and may also measure the loss on the path.
@@ -306,7 +314,9 @@ impl Transport {
             PacketKind::ControlQuic => self.control_endpoint.receive_packet(source, payload),
             PacketKind::IdentifyRequest => {
                 self.identifier
-                    .receive_request(source, &payload[1..], self.is_congested())
+                    .receive_request(source, &payload[1..], self.is_congested(), || {
+                        self.directory.is_full()
+                    })
             }
             PacketKind::IdentifyResponse => _ = self.identifier.receive_response(&payload[1..]),
             PacketKind::Repeated => _ = self.receive_repeated_packet(source, &payload[1..]),

@@ -74,6 +74,8 @@ pub struct Identification {
     /// How many copies of each packet the path needs. 1 unless a loss probe was answered.
     pub copy_count: u8,
     pub path_load: PathLoad,
+    /// Whether the box refuses new members, at least those of one open invitation.
+    pub is_full: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -104,8 +106,10 @@ struct Response {
 enum ResponseKind {
     /// No bytes.
     Single,
-    /// One byte. Hundreds of boxes are joining through the sender.
+    /// The byte 0. Hundreds of boxes are joining through the sender.
     Overloaded,
+    /// The byte 1. See [`Identification::is_full`].
+    Full,
     /// A checksum of two bytes. One of the copies that answer a loss probe.
     Copy,
 }
@@ -219,6 +223,7 @@ impl Identifier {
             id: first.id,
             copy_count,
             path_load,
+            is_full: first.kind == ResponseKind::Full,
         })
     }
 
@@ -239,7 +244,13 @@ impl Identifier {
         );
     }
 
-    pub fn receive_request(&self, source: SocketAddr, mut body: &[u8], is_congested: bool) {
+    pub fn receive_request(
+        &self,
+        source: SocketAddr,
+        mut body: &[u8],
+        is_congested: bool,
+        is_full: impl FnOnce() -> bool,
+    ) {
         let Some::<Nonce>(nonce) = take_array(&mut body) else {
             return;
         };
@@ -256,7 +267,8 @@ impl Identifier {
             return;
         };
         let (trailer, copy_count): (&[u8], _) = match kind {
-            ResponseKind::Single => (&[], 1),
+            ResponseKind::Single if !is_full() => (&[], 1),
+            ResponseKind::Single | ResponseKind::Full => (&[1], 1),
             ResponseKind::Overloaded => (&[0], 1),
             ResponseKind::Copy => (&compute_checksum(&self.local_id), MAX_COPY_COUNT),
         };
@@ -271,6 +283,7 @@ impl Identifier {
         let id = PublicKey(take_array(&mut body)?);
         let kind = match body {
             [] => ResponseKind::Single,
+            [1] => ResponseKind::Full,
             [_] => ResponseKind::Overloaded,
             _ if body == compute_checksum(&id) => ResponseKind::Copy,
             _ => return None,

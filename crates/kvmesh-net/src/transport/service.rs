@@ -106,6 +106,11 @@ pub trait PeerDirectory: Send + Sync {
         false
     }
 
+    /// Whether the zone or one of its open invitations has reached its limit of members.
+    fn is_full(&self) -> bool {
+        false
+    }
+
     /// The listed address. The transport prefers the source of a peer's last authenticated packet.
     fn get_address(&self, peer: &NodeId) -> Option<SocketAddr>;
 

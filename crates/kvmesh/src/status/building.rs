@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use kvmesh_core::identity::NodeId;
-use kvmesh_net::mesh::{Member, Mesh};
+use kvmesh_net::mesh::{MAX_MEMBER_COUNT, Member, Mesh};
 use kvmesh_node::{TemplateStatus, WaitCause};
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,8 @@ use crate::label::{create_sort_key, find_duplicates, normalize_label};
 
 pub(super) const MAX_GROUP_LABEL_COUNT: usize = 12;
 pub(super) const SLOWEST_BOX_COUNT: usize = 10;
+/// The largest zone that the benchmarks cover.
+const MAX_RECOMMENDED_MEMBER_COUNT: usize = 1200;
 /// Per box. Each item takes 2 KB.
 const MAX_EVIDENCE_COUNT: usize = 3;
 
@@ -554,6 +556,12 @@ fn list_warnings(mesh: &Mesh, members: &[Arc<Member>], boxes: &[BoxStatus]) -> V
         })
     });
     warnings.extend(list_invitation_warnings(mesh));
+    if members.len() > MAX_RECOMMENDED_MEMBER_COUNT {
+        warnings.push(format!(
+            "This zone has {} boxes. One radio mesh slows down beyond {MAX_RECOMMENDED_MEMBER_COUNT}, and refuses any beyond {MAX_MEMBER_COUNT}. Add further boxes with `kvmesh zone create`.",
+            members.len()
+        ));
+    }
     // An attestation holds only for the fingerprint of the box that signed it.
     let mut names_by_count = BTreeMap::<_, Vec<_>>::new();
     for template in mesh.get_published_templates() {

@@ -7,7 +7,7 @@ use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_engine::StateReuse;
 use kvmesh_log::zones::is_zone_linked;
 use kvmesh_net::log::Currency;
-use kvmesh_net::mesh::Mesh;
+use kvmesh_net::mesh::{MAX_BOXES_PER_OPEN_INVITATION, MAX_MEMBER_COUNT, Mesh};
 use kvmesh_node::NodeStatus;
 use serde::{Deserialize, Serialize};
 
@@ -128,11 +128,18 @@ impl LocalStatus {
             problems.push(Problem::new(ProblemKind::NoSyncedPeer, summary));
         }
         let is_refused = outcome == Some(ProbeOutcome::Refused);
-        problems.extend(find_membership_problem(
-            node.mesh(),
-            mesh_settings,
-            is_refused,
-        ));
+        if outcome == Some(ProbeOutcome::Full) {
+            let summary = format!(
+                "The other boxes refuse this one, because their zone has {MAX_MEMBER_COUNT} boxes, or one open invitation has enrolled {MAX_BOXES_PER_OPEN_INVITATION}"
+            );
+            problems.push(Problem::new(ProblemKind::ZoneFull, summary));
+        } else {
+            problems.extend(find_membership_problem(
+                node.mesh(),
+                mesh_settings,
+                is_refused,
+            ));
+        }
         if let Some(label) = node.mesh().and_then(Mesh::get_overridden_label) {
             let summary = format!(
                 "The relabeling to {label:?} was overridden by the closure of its invitation or by a later relabeling"

@@ -28,6 +28,8 @@ pub enum ProbeOutcome {
     Answered,
     /// Both are members, but one has restarted and has reached no third box.
     AwaitsSyncedPeer,
+    /// Like `Refused`, by a box whose zone or open invitation has reached its limit.
+    Full,
     /// The box gives its ID to anyone, but answers only members.
     Refused,
     TimedOut,
@@ -162,16 +164,19 @@ async fn probe_neighbor(mesh: &Mesh, id: NodeId) -> ProbeOutcome {
 }
 
 async fn probe_address(mesh: &Mesh, address: SocketAddr) -> ProbeOutcome {
-    match mesh
+    let identification = (mesh
         .transport()
-        .identify_peer(address, IDENTIFY_TIMEOUT)
-        .await
-    {
-        Some(id) if id != mesh.local_id() => match request_report(mesh, id, None, None).await {
-            Some(_) => ProbeOutcome::Answered,
-            None => classify_missing_report(mesh, id).await,
-        },
-        _ => ProbeOutcome::TimedOut,
+        .request_identification(address, IDENTIFY_TIMEOUT))
+    .await;
+    let Some(peer) = identification.filter(|peer| peer.id != mesh.local_id()) else {
+        return ProbeOutcome::TimedOut;
+    };
+    if request_report(mesh, peer.id, None, None).await.is_some() {
+        return ProbeOutcome::Answered;
+    }
+    match classify_missing_report(mesh, peer.id).await {
+        ProbeOutcome::Refused if peer.is_full => ProbeOutcome::Full,
+        outcome => outcome,
     }
 }
 

@@ -19,6 +19,7 @@ pub enum ProblemKind {
     UnreadableFiles,
     NotEnrolled,
     NotAdmitted,
+    ZoneFull,
     AddressFamilyMismatch,
     NotJoined,
     #[serde(rename = "no_witness")]
@@ -56,6 +57,8 @@ impl ProblemKind {
                 "Stop it, and run `kvmesh join` with the operator's invitation."),
             Self::NotAdmitted => ("Not admitted",
                 "Ask the operator for a new invitation, and run `kvmesh join --replace`."),
+            Self::ZoneFull => ("Zone full",
+                "Ask the operator for a new invitation, preferably to another zone, and run `kvmesh join --replace`."),
             Self::AddressFamilyMismatch => ("Wrong address family",
                 "Set mesh.listen_address to [::]:11436, which has both families, and restart the box."),
             Self::NotJoined => ("Not joined",
