@@ -13,7 +13,7 @@ use crate::simulated_mesh::{
     SimulatedBox, create_key_pair, create_text, run_on_network, sleep_seconds, start_mesh,
 };
 
-const SERVICES: [Service; 10] = [
+const SERVICES: [Service; 11] = [
     Service::Records,
     Service::Join,
     Service::Neighbors,
@@ -24,6 +24,7 @@ const SERVICES: [Service; 10] = [
     Service::Status,
     Service::Extension,
     Service::Log,
+    Service::Gateway,
 ];
 const TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_ACTION_COUNT: usize = 64;

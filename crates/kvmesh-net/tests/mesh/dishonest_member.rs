@@ -331,6 +331,10 @@ fn open_invitation_enrols_a_bounded_number_and_a_closure_expels_them() {
         let count_members = |cluster: &Cluster| cluster.meshes[0].get_members().len();
         let member_count = count_members(cluster);
         assert!((1400..=BOX_COUNT + MAX_BOXES_PER_OPEN_INVITATION).contains(&member_count));
+        sleep_seconds(30).await;
+        let transport = cluster.meshes[1].transport();
+        let identification = transport.request_identification(get_node_address(0), 3 * SECOND);
+        assert!(identification.await.unwrap().is_full);
         cluster.network.get_disk(BOX_COUNT).delete_files("records/");
         cluster.start_box(BOX_COUNT).await;
         let new_id = cluster.get_id(BOX_COUNT);
