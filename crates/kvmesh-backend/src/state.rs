@@ -10,6 +10,8 @@ use crate::simd::{InstructionSet, Lanes, Line, Simd};
 
 /// `State::truncate` can remove this many tokens of the last batch exactly.
 pub const MAX_DRAFT_TOKENS: usize = 32;
+/// The slices of a task share one pass over the codec's matrices, which exceed a box's CPU cache.
+const MAX_TASK_SLICES: usize = 4;
 
 /// One slice's rows before any rounding. For each layer, it has one element per channel.
 pub(crate) type RawSlice = Vec<Vec<Lanes>>;
@@ -126,22 +128,29 @@ impl State {
         Ok(())
     }
 
-    /// Appends `slice_count` slices, or none after an error. `write_slice` runs in parallel, once
-    /// for each offset below `slice_count`. The length must be a multiple of `SLICE_TOKENS`.
+    /// Appends `slice_count` slices, or none after an error. `write_slices` runs in parallel, with
+    /// an offset and the writers of up to `MAX_TASK_SLICES` slices from there on.
+    /// The length must be a multiple of `SLICE_TOKENS`.
     pub fn append_slices<E: Send>(
         &mut self,
         instruction_set: InstructionSet,
         pool: &mut Pool,
         slice_count: usize,
-        write_slice: impl Fn(usize, &mut SliceWriter) -> Result<(), E> + Sync,
+        write_slices: impl Fn(usize, &mut [SliceWriter]) -> Result<(), E> + Sync,
     ) -> Result<(), E> {
-        let mut results = Vec::from_iter((0..slice_count).map(|_| Ok(Vec::new())));
-        pool.for_each_item(&mut results, |offset, result| {
-            let mut writer =
-                SliceWriter::new(&self.model, instruction_set, self.slices.len() + offset);
-            *result = write_slice(offset, &mut writer).map(|()| writer.lines);
+        let task_slices = (slice_count.div_ceil(pool.thread_count())).clamp(1, MAX_TASK_SLICES);
+        let offsets = (0..slice_count).step_by(task_slices);
+        let mut results = Vec::from_iter(offsets.map(|_| Ok(Vec::new())));
+        pool.for_each_item(&mut results, |task_index, result| {
+            let offsets = task_index * task_slices..slice_count.min((task_index + 1) * task_slices);
+            let mut writers = Vec::from_iter(offsets.clone().map(|offset| {
+                SliceWriter::new(&self.model, instruction_set, self.slices.len() + offset)
+            }));
+            *result = write_slices(offsets.start, &mut writers)
+                .map(|()| writers.into_iter().map(|writer| writer.lines).collect());
         });
-        for lines in results.into_iter().collect::<Result<Vec<_>, E>>()? {
+        let results = results.into_iter().collect::<Result<Vec<_>, E>>()?;
+        for lines in results.into_iter().flatten() {
             self.push_slice(lines);
         }
         Ok(())

@@ -1,125 +1,165 @@
-//! The lossy, deterministic codec for a model's keys and values. See `journal/state-codec.md`.
+//! The lossy, deterministic codec for a model's keys and values. See `journal/sparse-codec.md`.
 //!
-//! A token's state in one layer is a row of channels: its keys before RoPE, then its values. An
-//! [`Encoder`] replaces each row by a rounded one during the forward pass, and yields one record
-//! per token. [`Codec::decode_records`] returns exactly the rounded rows. A row depends neither on
-//! the other tokens of a call nor on the CPU: matrix products are integer sums, and everything
-//! else is one IEEE operation per element.
+//! A token's state in one layer is a row of channels: its keys before RoPE, then its values. The
+//! codec works on slices of [`SLICE_TOKENS`] tokens. A [`SliceEncoder`] replaces each layer by a
+//! rounded one during the forward pass, and yields one record. [`Codec::decode_records`] returns
+//! exactly the rounded layers. The result does not depend on the CPU: matrix products are integer
+//! sums, and everything else is one IEEE operation per element.
 
-mod calibration;
-mod entropy;
-mod kernel;
-mod layer;
-mod matrix;
-mod segment;
-mod stack_reader;
-mod symbol_table;
+mod dense;
+pub mod fitting;
+mod sparse;
+mod tensors;
+#[cfg(test)]
+mod tests;
 
 use bytes::Bytes;
 
-pub use calibration::CalibrationError;
-pub use entropy::split_records;
-use entropy::{EntropyModel, RecordReader};
-pub use kernel::TILE_TOKENS;
-use layer::{Layer, Rows};
+pub use crate::tensors::CalibrationError;
+use crate::tensors::{TensorReader, reject_tensor};
 
-/// Bounds every rounded value, so that any record gives finite f16 state, also after RoPE.
+pub const SLICE_TOKENS: usize = 16;
+/// Bounds every rounded value, so that any record gives finite state.
 pub const MAX_MAGNITUDE: f32 = 16_384.0;
 
+/// One channel of a slice, by token.
+pub type Channel<T = f32> = [T; SLICE_TOKENS];
+
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a token's coded state is malformed")]
+#[error("a slice's coded state is malformed")]
 pub struct MalformedRecord;
 
 /// The content of a calibration file, which belongs to one model file.
 pub struct Codec {
-    model_digest: [u8; 32],
     bytes_per_token: usize,
-    channel_count: usize,
-    layers: Vec<Layer>,
-    entropy_model: EntropyModel,
+    format: Format,
+}
+
+enum Format {
+    /// Version 1, which releases up to 0.7.0 wrote.
+    Dense(dense::DenseCodec),
+    Sparse(sparse::SparseCodec),
+}
+
+/// Returns the BLAKE3 digest of the model file that a calibration file belongs to.
+pub fn read_model_digest(content: &Bytes) -> Result<[u8; 32], CalibrationError> {
+    let digest = TensorReader::new(content)?.read_bytes::<u8>("model_digest", &[32])?;
+    Ok(digest.as_chunks().0[0])
 }
 
 impl Codec {
-    /// The BLAKE3 digest of the model file.
-    pub fn model_digest(&self) -> &[u8; 32] {
-        &self.model_digest
+    /// Parses a calibration file. The matrices stay in `content`, without a copy.
+    pub fn parse(content: &Bytes) -> Result<Self, CalibrationError> {
+        let file = TensorReader::new(content)?;
+        let format = match file.read_scalar("format_version")? {
+            dense::FORMAT_VERSION => Format::Dense(dense::DenseCodec::parse(&file)?),
+            sparse::FORMAT_VERSION => Format::Sparse(sparse::SparseCodec::parse(&file)?),
+            _ => return reject_tensor("format_version", "the value 1 or 2".into()),
+        };
+        Ok(Self {
+            bytes_per_token: file.read_scalar("bytes_per_token")?.max(1) as usize,
+            format,
+        })
     }
 
-    /// The mean size of a record in the calibration text.
+    /// Disables the kernels for this CPU, for tests and benchmarks. No result changes.
+    pub fn with_portable_kernel(mut self) -> Self {
+        if let Format::Sparse(codec) = &mut self.format {
+            codec.kernel = sparse::kernel::AnyKernel::Portable;
+        }
+        self
+    }
+
+    /// Whether `kvmesh model calibrate` would give a file that decodes about three times as fast.
+    pub fn is_outdated(&self) -> bool {
+        matches!(self.format, Format::Dense(_))
+    }
+
+    /// The mean in the calibration text.
     pub fn bytes_per_token(&self) -> usize {
         self.bytes_per_token
     }
 
     pub fn channel_count(&self) -> usize {
-        self.channel_count
+        match &self.format {
+            Format::Dense(codec) => codec.channel_count,
+            Format::Sparse(codec) => codec.layers[0].means.len(),
+        }
     }
 
     pub fn layer_count(&self) -> usize {
-        self.layers.len()
+        match &self.format {
+            Format::Dense(codec) => codec.layers.len(),
+            Format::Sparse(codec) => codec.layers.len(),
+        }
     }
 
-    /// Passes each layer's index and rows to `consume_layer`. `records` are those of consecutive
-    /// tokens from `start_position` on. A record has no checksum: damage may go undetected.
+    /// Calls `consume_layer` with a layer's index, an index of `records` and that slice's channels.
+    /// `records` are those of consecutive slices from `first_slice_index` on. They share one pass
+    /// over the matrices. A record has no checksum: damage may go undetected.
     pub fn decode_records(
         &self,
         records: &[Bytes],
-        start_position: usize,
-        mut consume_layer: impl FnMut(usize, &[f32]),
+        first_slice_index: usize,
+        mut consume_layer: impl FnMut(usize, usize, &[Channel]),
     ) -> Result<(), MalformedRecord> {
-        let mut reader = RecordReader::new(records)?;
-        let mut rows = Rows::new(start_position, records.len(), self.channel_count);
-        for (index, layer) in self.layers.iter().enumerate() {
-            reader.read_layer(&self.entropy_model, index, &mut rows.codes);
-            layer.decode_rows(&mut rows);
-            consume_layer(index, &rows.values[..records.len() * self.channel_count]);
+        match &self.format {
+            Format::Dense(codec) => {
+                codec.decode_records(records, first_slice_index, &mut consume_layer)
+            }
+            Format::Sparse(codec) => {
+                codec.decode_records(records, first_slice_index, &mut consume_layer)
+            }
         }
-        reader.check_end()
     }
 }
 
-/// Rounds the layers of consecutive tokens, in order.
-pub struct Encoder<'a> {
-    codec: &'a Codec,
-    token_count: usize,
-    rows: Rows,
-    /// By layer.
-    codes: Vec<Vec<i16>>,
+/// Rounds the layers of one slice, in order.
+pub struct SliceEncoder<'a>(FormatEncoder<'a>);
+
+enum FormatEncoder<'a> {
+    Dense(dense::Encoder<'a>),
+    Sparse(sparse::Encoder<'a>),
 }
 
-impl<'a> Encoder<'a> {
-    pub fn new(codec: &'a Codec, start_position: usize, token_count: usize) -> Self {
-        Self {
-            codec,
-            token_count,
-            rows: Rows::new(start_position, token_count, codec.channel_count),
-            codes: Vec::new(),
+impl<'a> SliceEncoder<'a> {
+    pub fn new(codec: &'a Codec, slice_index: usize) -> Self {
+        Self(match &codec.format {
+            Format::Dense(codec) => FormatEncoder::Dense(dense::Encoder::new(codec, slice_index)),
+            Format::Sparse(codec) => {
+                FormatEncoder::Sparse(sparse::Encoder::new(codec, slice_index))
+            }
+        })
+    }
+
+    /// Rounds the next layer in place.
+    pub fn round_layer(&mut self, channels: &mut [Channel]) {
+        match &mut self.0 {
+            FormatEncoder::Dense(encoder) => encoder.round_layer(channels),
+            FormatEncoder::Sparse(encoder) => encoder.round_layer(channels),
         }
     }
 
-    /// Rounds the next layer in place. `keys` and `values` each have half a row per token.
-    pub fn round_layer(&mut self, keys: &mut [f32], values: &mut [f32]) {
-        let half_count = self.codec.channel_count / 2;
-        assert_eq!(
-            [keys.len(), values.len()],
-            [self.token_count * half_count; 2]
-        );
-        let mut half_rows: Vec<_> = (keys.chunks_mut(half_count))
-            .zip(values.chunks_mut(half_count))
-            .flat_map(<[_; 2]>::from)
-            .collect();
-        for (copy, half_row) in self.rows.values.chunks_mut(half_count).zip(&half_rows) {
-            copy.copy_from_slice(half_row);
-        }
-        self.codec.layers[self.codes.len()].encode_rows(&mut self.rows);
-        self.codes.push(self.rows.codes.clone());
-        for (copy, half_row) in self.rows.values.chunks(half_count).zip(&mut half_rows) {
-            half_row.copy_from_slice(copy);
+    /// All layers must have been rounded.
+    pub fn encode_record(&self) -> Bytes {
+        match &self.0 {
+            FormatEncoder::Dense(encoder) => encoder.encode_record(),
+            FormatEncoder::Sparse(encoder) => encoder.encode_record(),
         }
     }
+}
 
-    /// Returns one record per token. All layers must have been rounded.
-    pub fn encode_records(&self) -> Vec<Bytes> {
-        assert_eq!(self.codes.len(), self.codec.layer_count());
-        (self.codec.entropy_model).encode_records(&self.codes, self.token_count)
-    }
+/// Rounds to the nearest integer. The magnitude of `value` must be below 2^22.
+#[inline(always)]
+fn round_to_i32(value: f32) -> i32 {
+    // Adding 1.5 * 2^23 leaves the integer in the low bits. Unlike `round`, it is vectorized.
+    const BIAS: f32 = 12_582_912.0;
+    (value + BIAS).to_bits().wrapping_sub(BIAS.to_bits()) as i32
+}
+
+/// Unlike `f32::clamp`, it also maps NaN into the range.
+#[inline(always)]
+fn clamp_magnitude(value: f32, limit: f32) -> f32 {
+    let value = if value < limit { value } else { limit };
+    if value > -limit { value } else { -limit }
 }

@@ -1,18 +1,20 @@
-//! Compares a state format's output with that of `f16`, for `python3 -m bench measure state-quality`.
-//! Reads one JSON case from standard input, and prints one JSON result.
+//! Compares a model's output with coded and with uncoded state, for
+//! `python3 -m bench measure state-quality`. Reads one JSON case from standard input, and prints
+//! one JSON result.
 
 use std::error::Error;
 use std::path::PathBuf;
 
-use kvmesh_engine::{Prompt, Tokenizer};
-use kvmesh_llama::{LlamaConfig, Scorer, StateFormat};
+use kvmesh_backend::{EvaluateError, InstructionSet, LayerHook};
+use kvmesh_calibration::Runner;
+use kvmesh_calibration::quality::{CodecHook, Comparison, ControlHook, NoHook, find_top_token};
+use kvmesh_llama::calibration::BareModel;
 use serde::Deserialize;
 use serde_json::json;
 
 #[derive(Deserialize)]
 struct Case {
     model_path: PathBuf,
-    state_format: StateFormat,
     sections: Vec<Section>,
 }
 
@@ -26,65 +28,52 @@ struct Section {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let case: Case = serde_json::from_reader(std::io::stdin())?;
-    let load_scorer = |state_format| {
-        Scorer::load(&LlamaConfig {
-            model_path: case.model_path.clone(),
-            context_tokens: Some(8192),
-            thread_count: 1,
-            state_format,
-            ..LlamaConfig::default()
-        })
-    };
-    let (mut reference, tokenizer) = load_scorer(StateFormat::F16)?;
-    let (mut subject, _) = load_scorer(case.state_format)?;
-    let encode_text = |text: &str| tokenizer.encode_prompt(&Prompt::Raw(text.into()));
-
-    let (mut prefix_tokens, mut state_bytes) = (0, 0);
-    let (mut divergences, mut agreements, mut recalls) = (Vec::new(), Vec::new(), Vec::new());
+    let model = BareModel::load(&case.model_path)?;
+    let (codec, instruction_set) = (model.load_codec()?, InstructionSet::select()?);
+    let mut codec_hook = CodecHook::new(&codec);
+    let mut hooks: [&mut dyn LayerHook; 3] = [&mut NoHook, &mut codec_hook, &mut ControlHook];
+    let mut runners = [(); 3].map(|()| Runner::new(&model.model, instruction_set));
+    let (mut comparisons, mut recalls) = ([Comparison::default(); 2], Vec::new());
     for section in &case.sections {
-        let tokens = encode_text(&section.text)?.tokens;
-        prefix_tokens += tokens.len();
-        reference.extend_prefix(&tokens)?;
-        state_bytes = subject.extend_prefix(&tokens)?;
+        let tokens = model.tokenize_text(&section.text)?;
+        for (runner, hook) in runners.iter_mut().zip(&mut hooks) {
+            runner.append_tokens(&tokens, 0, *hook)?;
+        }
         for (question, answer) in &section.questions {
-            let (question, answer) = (encode_text(question)?.tokens, encode_text(answer)?.tokens);
-            let expected_rows = reference.score_answer(&question, &answer)?;
-            let actual_rows = subject.score_answer(&question, &answer)?;
-            for (expected, actual) in expected_rows.iter().zip(&actual_rows) {
-                divergences.push(compute_divergence(expected, actual));
-                agreements.push(find_top_token(expected) == find_top_token(actual));
+            let (question, answer) = (model.tokenize_text(question)?, model.tokenize_text(answer)?);
+            let rows: Vec<_> = (runners.iter_mut().zip(&mut hooks))
+                .map(|(runner, hook)| score_answer(runner, *hook, &question, &answer))
+                .collect::<Result<_, _>>()?;
+            for (comparison, actual_rows) in comparisons.iter_mut().zip(&rows[1..]) {
+                comparison.add_rows(&rows[0], actual_rows);
             }
-            recalls.push([expected_rows, actual_rows].map(|rows| {
-                (rows.iter().zip(&answer)).all(|(row, token)| find_top_token(row) == Some(*token))
-            }));
+            let is_recalled = |rows: &Vec<Vec<f32>>| {
+                (rows.iter().zip(&answer))
+                    .all(|(row, &token)| find_top_token(row) == token as usize)
+            };
+            recalls.push(Vec::from_iter(rows.iter().map(is_recalled)));
         }
     }
     let result = json!({
-        "prefix_tokens": prefix_tokens,
-        "state_bytes": state_bytes,
-        "divergences": divergences,
-        "agreements": agreements,
+        "prefix_tokens": runners[0].state.len(),
+        "bytes_per_token": codec_hook.record_bytes / codec_hook.token_count,
+        "coded": comparisons[0],
+        "control": comparisons[1],
         "recalls": recalls,
     });
     println!("{result}");
     Ok(())
 }
 
-fn find_top_token(logits: &[f32]) -> Option<u32> {
-    let top = (logits.iter().zip(0..)).max_by(|left, right| left.0.total_cmp(right.0));
-    top.map(|(_, token)| token)
-}
-
-/// The Kullback-Leibler divergence in nats.
-fn compute_divergence(expected_logits: &[f32], actual_logits: &[f32]) -> f64 {
-    (normalize_logits(expected_logits).zip(normalize_logits(actual_logits)))
-        .map(|(expected, actual)| expected.exp() * (expected - actual))
-        .sum()
-}
-
-/// Returns log-probabilities.
-fn normalize_logits(logits: &[f32]) -> impl Iterator<Item = f64> {
-    let logits = logits.iter().copied().map(f64::from);
-    let log_sum = logits.clone().map(f64::exp).sum::<f64>().ln();
-    logits.map(move |logit| logit - log_sum)
+/// Returns the logits that precede each token of `answer`, and leaves the state unchanged.
+fn score_answer(
+    runner: &mut Runner,
+    hook: &mut dyn LayerHook,
+    question: &[u32],
+    answer: &[u32],
+) -> Result<Vec<Vec<f32>>, EvaluateError> {
+    let (prefix, tokens) = (runner.state.clone(), [question, answer].concat());
+    let rows = runner.append_tokens(&tokens[..tokens.len() - 1], answer.len(), hook);
+    runner.state = prefix;
+    rows
 }

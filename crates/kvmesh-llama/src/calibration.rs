@@ -1,21 +1,53 @@
-//! Finds the codec's calibration for a model file.
+//! Finds or computes the codec's calibration for a model file.
 
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use kvmesh_codec::Codec;
+use kvmesh_backend::{InstructionSet, Model};
+use kvmesh_calibration::{CalibrationError, Calibrator};
+pub use kvmesh_calibration::{Progress, Report};
+use kvmesh_codec::{Codec, read_model_digest};
+use kvmesh_core::Token;
+use kvmesh_engine::{Prompt, PromptError, Tokenizer};
 
-use crate::LoadError;
+use crate::tokenizer::LlamaTokenizer;
+use crate::{Kernels, LoadError, load_weights};
 
-/// For the file of `scripts/get-model.sh`. It is built in, so that boxes need no setup, and all
-/// have the same one: a calibration's floating-point results differ between machines.
-static BUILT_IN_CALIBRATION: &[u8] =
-    include_bytes!("../calibrations/SmolLM2-135M-Instruct-Q8_0.gguf.calibration");
+/// For the files of `scripts/get-model.sh`, so that their boxes need no setup. Only the one in use
+/// is read into memory.
+static BUILT_IN_CALIBRATIONS: &[BuiltInCalibration] = &[BuiltInCalibration {
+    content: include_bytes!("../calibrations/SmolLM2-135M-Instruct-Q8_0.gguf.calibration"),
+    variant_digests: &[],
+}];
+/// Only limits what the tokenizer accepts.
+const MAX_TEXT_TOKENS: usize = 1 << 20;
+
+struct BuiltInCalibration {
+    /// The output of `kvmesh model calibrate`.
+    content: &'static [u8],
+    /// The BLAKE3 digests of the same model's files with other weight types.
+    variant_digests: &'static [&'static str],
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CalibrateError {
+    #[error(transparent)]
+    Load(#[from] LoadError),
+    #[error("cannot start the threads: {0}")]
+    Threads(#[from] rayon::ThreadPoolBuildError),
+    #[error("nothing was written, and boxes run this model with uncoded state: {0}")]
+    Refused(#[from] CalibrationError),
+}
+
+pub fn get_calibration_path(model_path: &Path) -> PathBuf {
+    model_path.with_added_extension("calibration")
+}
 
 /// Returns `None` only if no calibration file is beside the model.
-pub fn read_calibration(model_path: &Path) -> Result<Option<Bytes>, LoadError> {
-    let path = model_path.with_added_extension("calibration");
+pub(crate) fn read_calibration(model_path: &Path) -> Result<Option<Bytes>, LoadError> {
+    let path = get_calibration_path(model_path);
     match std::fs::read(&path) {
         Ok(content) => Ok(Some(content.into())),
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
@@ -23,22 +55,104 @@ pub fn read_calibration(model_path: &Path) -> Result<Option<Bytes>, LoadError> {
     }
 }
 
-/// Returns the codec and the digest of its calibration, which is `file_content` or the built-in one.
-pub fn load_codec(
+/// Returns the codec and the digest of its calibration, which is `file_content` or a built-in one.
+pub(crate) fn load_codec(
     model_path: &Path,
     model_digest: &blake3::Hash,
     file_content: Option<Bytes>,
 ) -> Result<(Codec, blake3::Hash), String> {
-    let path = model_path.with_added_extension("calibration");
-    let (content, mismatch) = match file_content {
-        Some(content) => (content, "belongs to another model file"),
-        None => (Bytes::from_static(BUILT_IN_CALIBRATION), "does not exist"),
+    let describe_file =
+        |problem: &str| format!("{} {problem}", get_calibration_path(model_path).display());
+    let is_for_model =
+        |content: &Bytes| read_model_digest(content).is_ok_and(|digest| *model_digest == digest);
+    let is_mismatch = file_content
+        .as_ref()
+        .is_some_and(|content| !is_for_model(content));
+    let find_built_in = || {
+        BUILT_IN_CALIBRATIONS.iter().find_map(|built_in| {
+            let content = Bytes::from_static(built_in.content);
+            let is_variant = built_in
+                .variant_digests
+                .contains(&model_digest.to_hex().as_str());
+            (is_variant || is_for_model(&content)).then_some(content)
+        })
     };
-    match Codec::parse(&content) {
-        Ok(codec) if model_digest == codec.model_digest() => Ok((codec, blake3::hash(&content))),
-        Ok(_) => Err(format!("{} {mismatch}", path.display())),
-        Err(error) => Err(format!("{} is invalid: {error}", path.display())),
+    let content =
+        (file_content.or_else(find_built_in)).ok_or_else(|| describe_file("does not exist"))?;
+    let codec =
+        Codec::parse(&content).map_err(|error| describe_file(&format!("is invalid: {error}")))?;
+    if is_mismatch {
+        return Err(describe_file("belongs to another model file"));
     }
+    if codec.is_outdated() {
+        tracing::info!(
+            "a calibration from `kvmesh model calibrate` would restore state about three times as fast"
+        );
+    }
+    Ok((codec, blake3::hash(&content)))
+}
+
+/// A model on kvmesh's backend without a session, for work that changes or observes its state.
+pub struct BareModel {
+    pub model: Arc<Model>,
+    path: PathBuf,
+    file_digest: blake3::Hash,
+    tokenizer: LlamaTokenizer,
+    trained_context_tokens: usize,
+}
+
+impl BareModel {
+    pub fn load(path: &Path) -> Result<Self, CalibrateError> {
+        let (weights, file_digest) = load_weights(path, Kernels::Selected)?;
+        let model = (weights.backend_model()).map_err(|reason| {
+            CalibrationError::Unsupported(format!("kvmesh's backend rejects it: {reason}"))
+        })?;
+        let reject_model = |reason| LoadError::InvalidModel {
+            path: path.into(),
+            reason,
+        };
+        Ok(Self {
+            model: model.clone(),
+            path: path.into(),
+            file_digest,
+            trained_context_tokens: weights.get_trained_context_tokens(),
+            tokenizer: LlamaTokenizer::new(weights, MAX_TEXT_TOKENS).map_err(reject_model)?,
+        })
+    }
+
+    /// Returns the codec that a box would use.
+    pub fn load_codec(&self) -> Result<Codec, String> {
+        let content = read_calibration(&self.path).map_err(|error| error.to_string())?;
+        Ok(load_codec(&self.path, &self.file_digest, content)?.0)
+    }
+
+    /// `text` may contain special tokens.
+    pub fn tokenize_text(&self, text: &str) -> Result<Vec<Token>, PromptError> {
+        Ok(self
+            .tokenizer
+            .encode_prompt(&Prompt::Raw(text.into()))?
+            .tokens)
+    }
+}
+
+/// Returns the content of the model's calibration file. The default `thread_count` is all cores.
+pub fn calibrate_model(
+    model_path: &Path,
+    thread_count: Option<usize>,
+    report_progress: &(dyn Fn(Progress) + Sync),
+) -> Result<(Bytes, Report), CalibrateError> {
+    let instruction_set = InstructionSet::select().map_err(LoadError::from)?;
+    let model = BareModel::load(model_path)?;
+    let calibrator = Calibrator {
+        model: model.model.clone(),
+        model_digest: model.file_digest.into(),
+        context_tokens: model.trained_context_tokens,
+        instruction_set,
+        tokenize_text: &|text| model.tokenize_text(text).unwrap_or_default(),
+        report_progress,
+    };
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count.unwrap_or(0));
+    Ok(pool.build()?.install(|| calibrator.calibrate_model())?)
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! All `unsafe` code is in [`ffi`]. A [`session::LlamaSession`] is the synchronous engine, and
 //! [`worker`] runs it on its own thread.
 
-mod calibration;
+pub mod calibration;
 mod chat_markers;
 pub mod chat_template;
 mod coded_state;
@@ -17,7 +17,6 @@ mod probe;
 mod python_json;
 mod sampler;
 mod sampler_chain;
-mod scorer;
 mod sequence;
 mod session;
 mod special_tokens;
@@ -29,7 +28,7 @@ mod tool_signature;
 mod worker;
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use kvmesh_backend::{InstructionSet, InstructionSetError};
@@ -46,7 +45,6 @@ use crate::ffi::Weights;
 use crate::model_files::hash_model_files;
 pub use crate::model_files::list_model_files;
 use crate::probe::ProbeReport;
-pub use crate::scorer::Scorer;
 use crate::sequence::{ALIGNED_BATCH_TOKENS, ExactSequence, FallbackSequence};
 use crate::session::LlamaSession;
 pub use crate::session::SMALL_MEMORY_SNAPSHOT_BYTES;
@@ -158,9 +156,6 @@ pub fn load_model(config: &LlamaConfig) -> Result<Model, LoadError> {
 fn load_session(
     config: &LlamaConfig,
 ) -> Result<(ModelInfo, LlamaTokenizer, LlamaSession), LoadError> {
-    if let Some(feature) = ffi::find_missing_cpu_feature() {
-        return Err(LoadError::UnsupportedCpu(feature));
-    }
     check_range("thread_count", config.thread_count, 1, MAX_THREAD_COUNT)?;
     if let Some(context_tokens) = config.context_tokens {
         check_range("context_tokens", context_tokens, 1, 1 << 24)?;
@@ -171,15 +166,7 @@ fn load_session(
         reason,
     };
 
-    let file_digest = hash_model_files(path)?;
-    let weights = match config.kernels {
-        Kernels::Llama => Weights::load_with_llama(path, Some("it is a reference".into())),
-        _ => Weights::load(path),
-    };
-    let weights = Arc::new(weights.map_err(reject_model)?);
-    if hash_model_files(path)? != file_digest {
-        return Err(reject_model("it changed while it was loaded".into()));
-    }
+    let (weights, file_digest) = load_weights(path, config.kernels)?;
     let select_default = || {
         let token_bytes = weights.estimate_cache_bytes_per_token();
         select_context_tokens(
@@ -267,6 +254,27 @@ fn load_session(
         import_s_per_token: report.import_s_per_token,
     };
     Ok((info, tokenizer, session))
+}
+
+/// Also returns the digest of the model's files.
+fn load_weights(path: &Path, kernels: Kernels) -> Result<(Arc<Weights>, blake3::Hash), LoadError> {
+    if let Some(feature) = ffi::find_missing_cpu_feature() {
+        return Err(LoadError::UnsupportedCpu(feature));
+    }
+    let reject_model = |reason| LoadError::InvalidModel {
+        path: path.into(),
+        reason,
+    };
+    let file_digest = hash_model_files(path)?;
+    let weights = match kernels {
+        Kernels::Llama => Weights::load_with_llama(path, Some("it is a reference".into())),
+        _ => Weights::load(path),
+    };
+    let weights = Arc::new(weights.map_err(reject_model)?);
+    if hash_model_files(path)? != file_digest {
+        return Err(reject_model("it changed while it was loaded".into()));
+    }
+    Ok((weights, file_digest))
 }
 
 /// `rejection_reason` is that of kvmesh's backend.

@@ -9,7 +9,7 @@ use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use kvmesh_net::operator::ChangeError;
 
 use crate::client::{ClientOptions, UnconfirmedError};
-use crate::commands::{ask, certificate, config, dashboard, doctor, reset, status};
+use crate::commands::{ask, certificate, config, dashboard, doctor, model, reset, status};
 use crate::home_directory::expand_home_directory;
 use crate::operator;
 use crate::serve::{Customization, ServeOptions, run_server};
@@ -52,6 +52,9 @@ enum Command {
     /// Show or change the configuration of this box
     #[command(subcommand)]
     Config(config::Command),
+    /// Prepare a model file for boxes
+    #[command(subcommand)]
+    Model(model::Command),
     #[command(flatten)]
     Operator(operator::Command),
 }
@@ -135,6 +138,7 @@ async fn run_command(
         Command::Certificate(options) => certificate::print_certificate(&options, output)?,
         Command::Reset(options) => reset::reset_box(options, output)?,
         Command::Config(command) => config::run_command(command, output)?,
+        Command::Model(command) => model::run_command(command, output)?,
         Command::Operator(command) => operator::run_command(command, output).await?,
     }
     Ok(ExitCode::SUCCESS)

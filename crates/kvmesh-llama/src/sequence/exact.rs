@@ -41,7 +41,7 @@ impl ExactSequence {
         instruction_set: InstructionSet,
         thread_count: usize,
     ) -> Result<Self, String> {
-        let create_coded_state = |codec| CodedState::new(codec, &model);
+        let create_coded_state = |codec| CodedState::new(codec, &model, instruction_set);
         Ok(Self {
             coded_state: codec.map(create_coded_state).transpose()?,
             evaluator: Evaluator::new(model.clone(), instruction_set, thread_count),

@@ -5,6 +5,7 @@ pub mod certificate;
 pub mod config;
 pub mod dashboard;
 pub mod doctor;
+pub mod model;
 pub mod naming;
 pub mod record;
 pub mod reset;

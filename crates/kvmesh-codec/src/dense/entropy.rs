@@ -12,8 +12,8 @@ use constriction::UnwrapInfallible;
 use constriction::stream::stack::DefaultAnsCoder;
 
 use crate::MalformedRecord;
-use crate::stack_reader::StackReader;
-use crate::symbol_table::{LEVEL_COUNT, SymbolTable, push_integer};
+use crate::dense::stack_reader::StackReader;
+use crate::dense::symbol_table::{LEVEL_COUNT, SymbolTable, push_integer};
 
 const LENGTH_BYTES: usize = size_of::<u16>();
 const WORD_BYTES: usize = size_of::<u32>();

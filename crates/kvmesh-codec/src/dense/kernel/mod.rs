@@ -22,7 +22,7 @@ pub use sdot::Sdot;
 macro_rules! run_with_kernel {
     (|$kernel:ident| $body:expr) => {
         'dispatch: {
-            use $crate::kernel::*;
+            use $crate::dense::kernel::*;
             #[cfg(target_arch = "x86_64")]
             if let Some($kernel) = Avx2::detect() {
                 break 'dispatch $kernel.run_vectorized(

@@ -8,8 +8,10 @@ use std::slice::Chunks;
 use bytemuck::Zeroable;
 use bytes::Bytes;
 
-use crate::kernel::{Kernel, PANEL_COLUMNS, Sums, TILE_TOKENS, WeightGroup, WideGroup, slice_tile};
-use crate::segment::{TileSplit, convert_to_narrow};
+use crate::dense::kernel::{
+    Kernel, PANEL_COLUMNS, Sums, TILE_TOKENS, WeightGroup, WideGroup, slice_tile,
+};
+use crate::dense::segment::{TileSplit, convert_to_narrow};
 
 pub enum Matrix {
     /// A multiple of the identity matrix.
@@ -179,7 +181,7 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
-    use crate::kernel::{Portable, run_with_kernel};
+    use crate::dense::kernel::{Portable, run_with_kernel};
 
     fn compute_expected_product(weights: &[u8], size: usize, input: &[i16]) -> Vec<f32> {
         let compute_element = |index: usize| {

@@ -4,7 +4,7 @@
 //! marks the stacks that need a word in a bit mask, and refills them after each pass.
 
 use crate::MalformedRecord;
-use crate::symbol_table::{ESCAPE_CODE, LEVEL_COUNT, PRECISION, SymbolTable};
+use crate::dense::symbol_table::{ESCAPE_CODE, LEVEL_COUNT, PRECISION, SymbolTable};
 
 /// A smaller state takes the next word, if there is one.
 const MIN_STATE: u64 = 1 << u32::BITS;

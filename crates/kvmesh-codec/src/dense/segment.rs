@@ -3,7 +3,7 @@
 
 use std::array::from_fn;
 
-use crate::kernel::{
+use crate::dense::kernel::{
     GROUP_PAIRS, Kernel, NarrowGroup, Segment, TILE_TOKENS, WideGroup, slice_tile,
 };
 

@@ -9,9 +9,9 @@
 //!
 //! Position 0 receives much of all attention, so its codes are its fixed-point state itself.
 
-use crate::MAX_MAGNITUDE;
-use crate::kernel::{Kernel, TILE_TOKENS, run_with_kernel};
-use crate::matrix::Matrix;
+use crate::dense::kernel::{Kernel, TILE_TOKENS, run_with_kernel};
+use crate::dense::matrix::Matrix;
+use crate::{MAX_MAGNITUDE, clamp_magnitude, round_to_i32};
 
 pub struct Layer {
     pub means: Vec<f32>,
@@ -112,15 +112,7 @@ impl Layer {
 /// Rounds to the nearest integer, and saturates.
 #[inline(always)]
 fn round_values(values: impl Iterator<Item = f32>, output: &mut [i16]) {
-    // Adding 1.5 * 2^23 leaves the integer in the low bits. Unlike `round`, it is vectorized.
-    const SHIFT: f32 = 12_582_912.0;
     for (integer, value) in output.iter_mut().zip(values) {
-        *integer = (clamp_magnitude(value, i16::MAX.into()) + SHIFT).to_bits() as i16;
+        *integer = round_to_i32(clamp_magnitude(value, i16::MAX.into())) as i16;
     }
-}
-
-/// Unlike `f32::clamp`, it also maps NaN into the range.
-fn clamp_magnitude(value: f32, limit: f32) -> f32 {
-    let value = if value < limit { value } else { limit };
-    if value > -limit { value } else { -limit }
 }

@@ -1,0 +1,131 @@
+//! The inner loops. [`Portable`] is their specification, and all sums wrap, so every kernel gives
+//! the same result for every input.
+
+#[cfg(target_arch = "aarch64")]
+mod arm;
+#[cfg(target_arch = "x86_64")]
+mod avx2;
+mod portable;
+
+#[cfg(target_arch = "aarch64")]
+pub use arm::Neon as Native;
+#[cfg(target_arch = "x86_64")]
+pub use avx2::Avx2 as Native;
+#[cfg(not(any(target_arch = "aarch64", target_arch = "x86_64")))]
+pub use portable::Portable as Native;
+pub use portable::Portable;
+
+use super::entropy::{DecoderEntries, WordStream};
+use crate::{Channel, SLICE_TOKENS};
+
+/// The predictor has a dense block of weights for some pairs of groups.
+pub const GROUP_CHANNELS: usize = 16;
+pub const BLOCK_BYTES: usize = GROUP_CHANNELS * GROUP_CHANNELS;
+/// AVX2 saturates the sum of two products with unsigned bytes.
+pub const MAX_BLOCK_WEIGHT: i8 = 64;
+pub const MAX_HEAD_SIZE: usize = 256;
+/// The outputs that are computed together.
+pub const TILE_OUTPUTS: usize = 4;
+
+pub type Group = [Channel<i16>; GROUP_CHANNELS];
+/// Signed bytes, indexed by [`get_block_offset`].
+pub type Block = [u8; BLOCK_BYTES];
+/// By output, the `i16` weights of two inputs.
+pub type TransformTile = [u8; TILE_OUTPUTS * 4];
+
+/// A group's 8-bit inputs, in an order that only its kernel knows.
+#[derive(Clone, Copy)]
+#[repr(align(64))]
+pub struct PackedGroup([u8; GROUP_CHANNELS * SLICE_TOKENS]);
+
+impl PackedGroup {
+    pub const ZERO: Self = Self([0; _]);
+}
+
+/// Four consecutive inputs of one output are adjacent.
+#[inline(always)]
+pub const fn get_block_offset(input: usize, output: usize) -> usize {
+    ((output / TILE_OUTPUTS * 4 + input / 4) * TILE_OUTPUTS + output % TILE_OUTPUTS) * 4 + input % 4
+}
+
+/// Counts `i16` elements.
+pub const fn get_transform_offset(input: usize, output: usize, head_size: usize) -> usize {
+    let tile_index = output / TILE_OUTPUTS * (head_size / 2) + input / 2;
+    (tile_index * TILE_OUTPUTS + output % TILE_OUTPUTS) * 2 + input % 2
+}
+
+/// A value proves that the CPU has the kernel's instructions.
+pub trait Kernel: Copy {
+    fn detect() -> Option<Self>;
+
+    /// What is inlined into `function` is compiled for the kernel's instruction set.
+    #[inline(always)]
+    fn run_vectorized<T>(self, function: impl FnOnce() -> T) -> T {
+        function()
+    }
+
+    /// Rounds away the low bits of `states`, and saturates.
+    fn pack_inputs(self, states: &Group, output: &mut PackedGroup);
+
+    /// Adds up the products of each block and the element of `inputs` that `sources` names.
+    fn multiply_blocks(
+        self,
+        inputs: &[PackedGroup],
+        sources: &[u16],
+        blocks: &[Block],
+        weight_sums: &[i16; GROUP_CHANNELS],
+        sums: &mut Group,
+    );
+
+    /// Multiplies a head by a square matrix, which is indexed by [`get_transform_offset`].
+    fn transform_head(
+        self,
+        inputs: &[Channel<i16>],
+        weights: &[TransformTile],
+        sums: &mut [Channel<i32>],
+    ) {
+        Portable.transform_head(inputs, weights, sums);
+    }
+
+    /// Decodes one layer, except for its escaped codes.
+    fn decode_symbols(
+        self,
+        stream: &mut WordStream,
+        entries: &DecoderEntries,
+        table_indexes: &[u8],
+        levels: Channel<u8>,
+        codes: &mut [Channel<i16>],
+    ) {
+        Portable.decode_symbols(stream, entries, table_indexes, levels, codes);
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum AnyKernel {
+    Portable,
+    Native(Native),
+}
+
+impl AnyKernel {
+    /// Returns the fastest kernel of this CPU.
+    pub fn detect() -> Self {
+        Native::detect().map_or(Self::Portable, Self::Native)
+    }
+}
+
+/// Evaluates `$body` with `$kernel` bound to the concrete type in `$any`.
+macro_rules! run_with_kernel {
+    ($any:expr, |$kernel:ident| $body:expr) => {
+        match $any {
+            $crate::sparse::kernel::AnyKernel::Portable => {
+                let $kernel = $crate::sparse::kernel::Portable;
+                $kernel.run_vectorized(|| $body)
+            }
+            $crate::sparse::kernel::AnyKernel::Native($kernel) => $kernel.run_vectorized(
+                #[inline(always)]
+                || $body,
+            ),
+        }
+    };
+}
+pub(crate) use run_with_kernel;

@@ -1,1 +1,0 @@
-"""Calibration of the state codec. crates/kvmesh-codec defines the arithmetic and the file format."""
