@@ -3,59 +3,68 @@
 use std::sync::LazyLock;
 
 use bytes::Bytes;
-use kvmesh_codec::{Codec, Encoder, MAX_MAGNITUDE, split_records};
+use kvmesh_codec::{Channel, Codec, MAX_MAGNITUDE, SliceEncoder, read_model_digest};
 
-/// One layer of 16 channels. With the real model's, the fuzzer ran only 4 inputs a second.
-const CALIBRATION: &[u8] = include_bytes!("../../seeds/calibration/transform");
-static CODEC: LazyLock<Codec> =
-    LazyLock::new(|| Codec::parse(&Bytes::from_static(CALIBRATION)).unwrap());
+/// Both versions, with few channels. With the real model's, the fuzzer ran only 4 inputs a second.
+const CALIBRATIONS: [&[u8]; 2] = [
+    include_bytes!("../../seeds/calibration/transform"),
+    include_bytes!("../../seeds/calibration/sparse"),
+];
+static CODECS: LazyLock<[Codec; 2]> = LazyLock::new(|| {
+    CALIBRATIONS.map(|content| Codec::parse(&Bytes::from_static(content)).unwrap())
+});
 
-/// `input` is a start position, a token count and the records of a peer's slice.
+/// `input` is a slice's index and its record from a peer.
 pub fn check_coded_state(input: &[u8]) {
-    let Some((&[start, token_count], data)) = input.split_first_chunk() else {
+    let Some((&slice_index, data)) = input.split_first() else {
         return;
     };
-    if let Ok(records) = split_records(Bytes::copy_from_slice(data), usize::from(token_count % 17))
-    {
-        let _ = CODEC.decode_records(&records, start.into(), |_, rows| check_magnitudes(rows));
+    for codec in &*CODECS {
+        let records = [Bytes::copy_from_slice(data)];
+        let _ = codec.decode_records(&records, slice_index.into(), |_, _, channels| {
+            check_magnitudes(channels)
+        });
+        check_round_trip(codec, slice_index.into(), data);
     }
-    check_round_trip(&CODEC, start.into(), data);
 }
 
 pub fn check_calibration(input: &[u8]) {
-    if let Ok(codec) = Codec::parse(&Bytes::copy_from_slice(input)) {
+    let content = Bytes::copy_from_slice(input);
+    let _ = read_model_digest(&content);
+    if let Ok(codec) = Codec::parse(&content) {
         check_round_trip(&codec, 0, input);
     }
 }
 
-/// Takes `data` as the floats of two tokens, which must decode to what the encoder rounded them to.
-fn check_round_trip(codec: &Codec, start_position: usize, data: &[u8]) {
+/// Takes `data` as the floats of a slice, which must decode to what the encoder rounded them to.
+fn check_round_trip(codec: &Codec, slice_index: usize, data: &[u8]) {
     let mut words = data.as_chunks().0.iter().cycle();
-    let mut read_floats = || -> Vec<f32> {
-        let read_float = |_| words.next().map_or(0.0, |word| f32::from_le_bytes(*word));
-        (0..codec.channel_count()).map(read_float).collect()
-    };
-    let mut encoder = Encoder::new(codec, start_position, 2);
+    let mut read_float = |_| words.next().map_or(0.0, |word| f32::from_le_bytes(*word));
+    let mut encoder = SliceEncoder::new(codec, slice_index);
     let round_layer = |_| {
-        let (mut keys, mut values) = (read_floats(), read_floats());
-        encoder.round_layer(&mut keys, &mut values);
-        let width = keys.len() / 2;
-        [
-            &keys[..width],
-            &values[..width],
-            &keys[width..],
-            &values[width..],
-        ]
-        .concat()
+        let mut channels: Vec<Channel> = (0..codec.channel_count())
+            .map(|_| std::array::from_fn(&mut read_float))
+            .collect();
+        encoder.round_layer(&mut channels);
+        channels
     };
     let expected_layers: Vec<_> = (0..codec.layer_count()).map(round_layer).collect();
-    let result = codec.decode_records(&encoder.encode_records(), start_position, |layer, rows| {
-        check_magnitudes(rows);
-        assert_eq!(rows, expected_layers[layer]);
-    });
+    let result = codec.decode_records(
+        &[encoder.encode_record()],
+        slice_index,
+        |layer, _, channels| {
+            check_magnitudes(channels);
+            assert_eq!(channels, expected_layers[layer]);
+        },
+    );
     assert_eq!(result, Ok(()));
 }
 
-fn check_magnitudes(rows: &[f32]) {
-    assert!(rows.iter().all(|value| value.abs() <= MAX_MAGNITUDE));
+fn check_magnitudes(channels: &[Channel]) {
+    assert!(
+        channels
+            .as_flattened()
+            .iter()
+            .all(|value| value.abs() <= MAX_MAGNITUDE)
+    );
 }

@@ -181,9 +181,14 @@ fn written_rows_equal_the_state_that_the_hook_rounded() {
         InstructionSet::select().unwrap(),
         evaluator.pool(),
         3,
-        |offset, writer| {
+        |offset, writers| {
             for (layer, rows) in recorder.0.iter().enumerate() {
-                writer.write_layer(layer, rows.chunks(rows.len() / 3).nth(offset).unwrap());
+                for (writer, rows) in writers
+                    .iter_mut()
+                    .zip(rows.chunks(rows.len() / 3).skip(offset))
+                {
+                    writer.write_layer(layer, rows);
+                }
             }
             Ok::<_, ()>(())
         },

@@ -66,7 +66,7 @@ fn hash_continuation(session: &mut LlamaSession) -> Vec<blake3::Hash> {
 /// Builds one prompt's state by random prefills, imports and truncations at the positions that the
 /// model declares, in separately loaded sessions, and compares it with a single prefill.
 /// Returns the declared alignment.
-fn check_random_splits(
+pub(super) fn check_random_splits(
     path: &Path,
     state_format: StateFormat,
     token_count: usize,

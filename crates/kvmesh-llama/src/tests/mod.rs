@@ -1,5 +1,6 @@
 //! Tests on small generated models, and (ignored by default) on the real one.
 
+mod calibration;
 mod codec;
 mod drafts;
 mod extreme_input;

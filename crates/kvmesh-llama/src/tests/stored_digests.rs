@@ -65,5 +65,5 @@ fn generated_models_give_the_stored_digests() {
 fn real_model_gives_the_stored_digests() {
     let actual = [StateFormat::Coded, StateFormat::F16]
         .map(|state_format| hash_answer(&get_real_model_path(), state_format));
-    assert_eq!(actual, ["e4c4f9e13ac95089", "d5ba8422f46045ee"]);
+    assert_eq!(actual, ["eb3e76452b0f0e97", "d5ba8422f46045ee"]);
 }
