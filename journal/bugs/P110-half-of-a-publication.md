@@ -13,7 +13,7 @@ But it had seen no staging to end, so the earlier staged text stayed staged. Tha
 - The second entry has a value of its own, `StagingEnd`, and counts only once its publication is stored.
 - The publication needs no second entry to end a staging. It ends one that was issued earlier and has no higher version. A staging that has seen it always has a higher version, so a slow clock ends nothing.
 
-The fuzzer compares both texts together again.
+The fuzzer compares both texts together again. Seed 27 then still failed: both entries had spread, and only the text was lost. So a box that lacks a publication's text also ignores its second entry.
 
 Rejected: one entry that lists the stagings that it supersedes, because history and rollback read each key's own chain; and always signing the second entry, which doubles the log and flags a conflict for each concurrent staging.
 A concurrent staging with a higher version, after further unseen edits, stays staged. It has no effect until it is activated.

@@ -168,7 +168,8 @@ pub fn sign_edit(
         }
     }
     let mut stagings = register.list_heads(&staging_key).iter();
-    let has_staging = stagings.any(|head| has_text(head) || is_incomplete_end(register, head));
+    let has_staging =
+        stagings.any(|head| has_text(head) || is_incomplete_end(register, head, |_| true));
     match request.edit {
         TemplateEdit::Publish(_) | TemplateEdit::Remove if has_staging => {
             bodies.push(create_body(staging_key, Value::StagingEnd));

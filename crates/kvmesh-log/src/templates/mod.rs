@@ -56,7 +56,7 @@ impl<'a> TemplateEntries<'a> {
     /// Returns the entries in effect.
     pub fn new(register: &'a Register, name: NameHash) -> Self {
         let entry = register.get_effective(&Key::Template(name));
-        Self::from_entry(register, name, entry)
+        Self::from_entry(register, name, entry, |_| true)
     }
 
     /// Returns the entries that a box serves while it lacks some texts: the latest text that
@@ -72,14 +72,19 @@ impl<'a> TemplateEntries<'a> {
             .get_effective(&key)
             .filter(is_usable)
             .or_else(|| register.list_history(&key).into_iter().find(is_usable));
-        let mut entries = Self::from_entry(register, name, entry);
+        let mut entries = Self::from_entry(register, name, entry, |entry| is_usable(&entry));
         entries.staged_text = entries.staged_text.filter(is_usable);
         entries
     }
 
-    fn from_entry(register: &'a Register, name: NameHash, entry: Option<&'a Arc<Entry>>) -> Self {
+    fn from_entry(
+        register: &'a Register,
+        name: NameHash,
+        entry: Option<&'a Arc<Entry>>,
+        is_usable: impl Fn(&Arc<Entry>) -> bool,
+    ) -> Self {
         let key = Key::StagedTemplate(name);
-        let is_complete = |staging: &&Arc<Entry>| !is_incomplete_end(register, staging);
+        let is_complete = |staging: &&Arc<Entry>| !is_incomplete_end(register, staging, &is_usable);
         let staging = register
             .get_effective(&key)
             .and_then(|head| match is_complete(&head) {
@@ -167,14 +172,18 @@ fn is_same_edit(left: &Entry, right: &Entry) -> bool {
     (left.body().version, left.body().nonce) == (right.body().version, right.body().nonce)
 }
 
-/// Whether `entry` ends a staging on behalf of a publication that `register` lacks.
-fn is_incomplete_end(register: &Register, entry: &Entry) -> bool {
+/// Whether `entry` ends a staging on behalf of a publication that `register` lacks, or that fails `is_usable`.
+fn is_incomplete_end(
+    register: &Register,
+    entry: &Entry,
+    is_usable: impl Fn(&Arc<Entry>) -> bool,
+) -> bool {
     let (Key::StagedTemplate(name), Value::StagingEnd) = (entry.body().key, &entry.body().value)
     else {
         return false;
     };
     let publications = register.list_entries(&Key::Template(name));
-    !publications.iter().any(|other| is_same_edit(other, entry))
+    !(publications.iter()).any(|other| is_same_edit(other, entry) && is_usable(other))
 }
 
 /// Whether `publication` is later than the staged text, which it may not have seen. A staging that

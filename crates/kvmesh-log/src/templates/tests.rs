@@ -450,3 +450,14 @@ fn staging_with_a_slow_clock_outlasts_the_publication_that_it_has_seen() {
     let staged = merge_concurrent_edit(&published, &published, create_staging("b"), 0);
     assert_eq!(get_texts(&staged), [Some("a"), Some("b")]);
 }
+
+#[test]
+fn publication_whose_text_is_lost_ends_no_staging() {
+    let register = create_register([create_staging("a"), create_publication("b")]);
+    let lost_text = create_blob("b").compute_ref();
+    let is_available = |entry: &Entry| entry.body().value.get_text_ref() != Some(lost_text);
+    let served =
+        TemplateEntries::select_available(&register, NameHash::compute(NAME), is_available);
+    assert!(served.text.is_none());
+    assert_eq!(served.staged_text.map(get_text), Some("a"));
+}
