@@ -68,7 +68,7 @@ impl Vector for NeonVector {
 
 impl<const HAS_SDOT: bool> Simd for Neon<HAS_SDOT> {
     type Vector = NeonVector;
-    const TILE_TOKENS: usize = 3;
+    const TILE_TOKENS: usize = if HAS_SDOT { 3 } else { 2 };
     const HAS_WIDE_TILES: bool = false;
 
     #[inline(always)]
