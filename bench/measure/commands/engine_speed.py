@@ -34,7 +34,7 @@ from bench.harness.real_model import create_request, create_system_text
 
 CONTEXT_TOKENS = 8192
 # Lets a server finish its work after an answer, such as saving blocks.
-IDLE_TIME_S = 0.4
+IDLE_TIME_S = 0.7
 PEER_SETTINGS = [["--flash-attn", "on"], ["--flash-attn", "off", "--ubatch-size", "128"]]
 TOPICS = ["winter", "summer", "parties", "repairs", "visitors", "children", "music", "cooking", "pets"]
 ROOMS = ["Kitchen", "Bedroom", "Hall", "Study", "Bathroom", "Balcony"]

@@ -8,7 +8,7 @@ use crate::quantize::quantize_groups;
 use crate::rows::Gate;
 use crate::simd::{LANE_COUNT, Lanes, Line, MAX_TILE_TOKENS, Simd, Vector};
 
-/// How far a single pass prefetches ahead. More would reach into another thread's tiles.
+/// How far the products of one token prefetch ahead. More would reach into another thread's tiles.
 const PREFETCH_LINES: usize = 64;
 /// A thread gets several tasks only if each has this many groups, times tokens.
 const MIN_TASK_GROUPS: usize = 512;
@@ -68,7 +68,7 @@ impl Operands<'_> {
             matrix.locate_tiles(tile..tile + 1),
         );
         let tokens = get_part(self.token_count, pass_count, pass);
-        let distance = if pass_count == 1 {
+        let distance = if self.token_count == 1 {
             PREFETCH_LINES
         } else {
             lines.len()
