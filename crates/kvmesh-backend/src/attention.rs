@@ -316,6 +316,13 @@ impl Attention<'_> {
                 Some(task) => self.list_heads(task, task.segments.start),
                 None => Default::default(),
             };
+            // Each head is in other pages. This overlaps their TLB misses.
+            for head in upcoming_heads {
+                if let [first, .., last] = head {
+                    simd.prefetch(first);
+                    simd.prefetch(last);
+                }
+            }
             for pass in 0..pass_count {
                 let part = get_part(query_count, pass_count, pass);
                 Segment {

@@ -11,7 +11,7 @@ use crate::simd::{LANE_COUNT, Lanes, Line, MAX_TILE_TOKENS, Simd, Vector};
 /// How far the products of one token prefetch ahead. More would reach into another thread's tiles.
 const PREFETCH_LINES: usize = 64;
 /// A thread gets several tasks only if each has this many groups, times tokens.
-const MIN_TASK_GROUPS: usize = 512;
+const MIN_TASK_GROUPS: usize = 8192;
 
 /// The operands that the matrices of one step share. `inputs` has one row per token.
 #[derive(Clone, Copy)]
