@@ -16,7 +16,8 @@ from typing import Any
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY_DIRECTORY = REPOSITORY / "target/release"
 MODEL_PATH = REPOSITORY / "models/SmolLM2-135M-Instruct-Q8_0.gguf"
-# Unlike the default model, it is trained for tools.
+DEFAULT_MODEL_PATH = REPOSITORY / "models/granite-4.0-350m-Q5_0.gguf"
+# Unlike the small model, it is trained for tools.
 TOOL_MODEL_PATH = REPOSITORY / "models/granite-4.0-350m-Q8_0.gguf"
 TIMEOUT_S = 300
 

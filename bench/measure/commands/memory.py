@@ -14,7 +14,7 @@ from pathlib import Path
 
 from bench.harness.lab_mesh import (
     BINARY_DIRECTORY,
-    MODEL_PATH,
+    DEFAULT_MODEL_PATH,
     Answer,
     Node,
     read_peak_rss_mb,
@@ -69,7 +69,7 @@ def add_revisions(nodes: list[Node], output_directory: Path, total_bytes: int) -
     run_command("invite", "invitation", "--join-address", PUBLISHER_ADDRESS)
     run_command("join", "invitation", "--label=publisher")
     command = [binary, "serve", "--http-address=127.0.0.1:0", "--mesh-address", PUBLISHER_ADDRESS, "--log-level=error"]
-    text = " ".join(WordSource(MODEL_PATH).select_words("revision", REVISION_TOKENS))
+    text = " ".join(WordSource(DEFAULT_MODEL_PATH).select_words("revision", REVISION_TOKENS))
     with run_process(command, cwd=directory, env=environment) as process:
         wait_for_endpoint(process, directory / "data")
         for index in range(total_bytes // len(text)):
@@ -83,7 +83,7 @@ def add_revisions(nodes: list[Node], output_directory: Path, total_bytes: int) -
 
 
 def measure_stages(holders: list[Node], node: Node, context_tokens: int, executor: ThreadPoolExecutor) -> None:
-    source = WordSource(MODEL_PATH)
+    source = WordSource(DEFAULT_MODEL_PATH)
     template_names = [f"template{index}" for index in range(FETCH_COUNT)]
 
     def send_text(target: Node, name: str, token_count: int = context_tokens - FREE_TOKENS) -> Answer:
@@ -136,7 +136,9 @@ def main() -> None:
     arguments = parser.parse_args()
     with (
         tempfile.TemporaryDirectory() as directory,
-        run_mesh(arguments.binary_directory, Path(directory), "--nodes=4", "--link-mbps=1000") as [*holders, node],
+        run_mesh(
+            arguments.binary_directory, Path(directory), "--nodes=4", "--link-mbps=1000", model_path=DEFAULT_MODEL_PATH
+        ) as [*holders, node],
         ThreadPoolExecutor() as executor,
     ):
         context_tokens, thread_count = arguments.context_tokens, arguments.thread_count

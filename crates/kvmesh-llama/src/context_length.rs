@@ -4,12 +4,16 @@ use std::fs::read_to_string;
 use std::path::Path;
 use std::sync::LazyLock;
 
+use crate::LoadError;
+
 pub const MIN_DEFAULT_CONTEXT_TOKENS: usize = 4096;
 /// 8,192 tokens hold the prompt of a home with many devices, and 12,288 a chat after Open WebUI's tools.
 const LONG_DEFAULT_CONTEXT_TOKENS: [usize; 2] = [12_288, 8192];
 /// What a box needs besides the weights and the context's state if all its buffers are full, as
 /// `python3 -m bench measure memory` prints it.
 const BUFFER_BYTES: u64 = 330_000_000;
+/// The same with the smaller buffers of a box with 512 MB.
+const MIN_BUFFER_BYTES: u64 = 100_000_000;
 /// For the operating system and the page cache.
 const FREE_MEMORY_SHARE: f64 = 0.25;
 pub const MAX_SMALL_MEMORY_BYTES: u64 = 600_000_000;
@@ -27,6 +31,27 @@ pub fn select_context_tokens(
         required_bytes as f64 <= (1.0 - FREE_MEMORY_SHARE) * memory_bytes as f64
     };
     (LONG_DEFAULT_CONTEXT_TOKENS.into_iter().find(fits)).unwrap_or(MIN_DEFAULT_CONTEXT_TOKENS)
+}
+
+/// Fails if the kernel would end the process at a long prompt, or while it loads the weights.
+pub fn check_memory(
+    weight_bytes: u64,
+    state_bytes: u64,
+    memory_bytes: u64,
+) -> Result<(), LoadError> {
+    match weight_bytes + state_bytes + MIN_BUFFER_BYTES <= memory_bytes {
+        true => Ok(()),
+        false => Err(LoadError::InsufficientMemory(format!(
+            "the weights take {} MB{} and the buffers {} MB, but this machine has {} MB",
+            weight_bytes / 1_000_000,
+            match state_bytes {
+                0 => String::new(),
+                _ => format!(", the context's state {} MB", state_bytes / 1_000_000),
+            },
+            MIN_BUFFER_BYTES / 1_000_000,
+            memory_bytes / 1_000_000
+        ))),
+    }
 }
 
 pub fn select_max_fetched_bytes(memory_bytes: u64) -> usize {

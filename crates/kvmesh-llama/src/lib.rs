@@ -38,12 +38,12 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::context_length::{MIN_DEFAULT_CONTEXT_TOKENS, has_small_memory};
 use crate::context_length::{
-    read_memory_limit_bytes, select_context_tokens, select_max_fetched_bytes,
+    check_memory, read_memory_limit_bytes, select_context_tokens, select_max_fetched_bytes,
 };
 pub use crate::draft::JsonPredictor;
 use crate::ffi::Weights;
 use crate::model_files::hash_model_files;
-pub use crate::model_files::list_model_files;
+pub use crate::model_files::{count_model_bytes, list_model_files};
 use crate::probe::ProbeReport;
 use crate::sequence::{ALIGNED_BATCH_TOKENS, ExactSequence, FallbackSequence};
 use crate::session::LlamaSession;
@@ -126,6 +126,10 @@ pub enum LoadError {
     Read { path: PathBuf, error: io::Error },
     #[error("cannot use the model file {path}: {reason}")]
     InvalidModel { path: PathBuf, reason: String },
+    #[error(
+        "the model does not fit the memory: {0}; choose a smaller model, or lower model.context_tokens"
+    )]
+    InsufficientMemory(String),
     #[error("cannot start the engine thread: {0}")]
     Thread(io::Error),
     #[error(transparent)]
@@ -166,6 +170,7 @@ fn load_session(
         reason,
     };
 
+    check_memory(count_model_bytes(path), 0, read_memory_limit_bytes())?;
     let (weights, file_digest) = load_weights(path, config.kernels)?;
     let select_default = || {
         let token_bytes = weights.estimate_cache_bytes_per_token();
@@ -177,6 +182,12 @@ fn load_session(
     };
     let context_tokens = (config.context_tokens.unwrap_or_else(select_default))
         .min(weights.get_trained_context_tokens());
+    let state_bytes = context_tokens as u64 * weights.estimate_cache_bytes_per_token();
+    check_memory(
+        weights.count_bytes(),
+        state_bytes,
+        read_memory_limit_bytes(),
+    )?;
     let tokenizer = LlamaTokenizer::new(weights.clone(), context_tokens).map_err(reject_model)?;
     let mut uncoded_state_reason = (config.state_format != StateFormat::Coded)
         .then(|| "model.state_format is not set to \"coded\"".to_owned());

@@ -25,6 +25,13 @@ pub fn list_model_files(path: &Path) -> Vec<PathBuf> {
     }
 }
 
+/// The size of all files of the model, or 0 if there is none.
+pub fn count_model_bytes(path: &Path) -> u64 {
+    let paths = list_model_files(path);
+    let metadata = paths.iter().filter_map(|path| path.metadata().ok());
+    metadata.map(|metadata| metadata.len()).sum()
+}
+
 /// The digest of a single file is its BLAKE3 hash, which calibrations record.
 pub fn hash_model_files(path: &Path) -> Result<blake3::Hash, LoadError> {
     let paths = list_model_files(path);

@@ -124,7 +124,7 @@ impl ModelFile {
             path: std::path::absolute(path).ok()?.to_str()?.to_owned(),
             size_bytes: path
                 .exists()
-                .then(|| crate::model::count_model_bytes(path))?,
+                .then(|| kvmesh_llama::count_model_bytes(path))?,
         })
     }
 }

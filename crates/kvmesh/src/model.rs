@@ -57,13 +57,6 @@ pub fn list_input_files(model_path: &Path, config: &Config) -> Vec<PathBuf> {
     paths
 }
 
-/// The size of all files of the model, or 0 if there is none.
-pub fn count_model_bytes(model_path: &Path) -> u64 {
-    let paths = kvmesh_llama::list_model_files(model_path);
-    let metadata = paths.iter().filter_map(|path| path.metadata().ok());
-    metadata.map(|metadata| metadata.len()).sum()
-}
-
 /// Fails if no prompt could use a template of `token_count` tokens.
 pub fn check_context(token_count: usize, model: &ModelInfo) -> anyhow::Result<()> {
     ensure!(

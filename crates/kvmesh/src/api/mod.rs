@@ -117,7 +117,7 @@ pub async fn create_router(
             .model
             .path
             .as_deref()
-            .map_or(0, crate::model::count_model_bytes),
+            .map_or(0, kvmesh_llama::count_model_bytes),
         start_time: read_wall_clock(),
     });
     let generation_router = openai::create_generation_router()
