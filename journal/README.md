@@ -48,6 +48,7 @@ Each file records one design decision: the problem, every option with its number
 - [A backup spreads a withdrawn name in a partition](withdrawn-name-in-a-partition.md)
 - [Activating an edit when the boxes are ready](activation-when-ready.md)
 - [A household's share of the flash](household-share-of-flash.md)
+- [The default model](default-model.md)
 - [Revocations: old disks and dead links](revocation.md)
 - [The cost of closing an invitation](invitation-closure.md)
 - [The operator's commands and the building view](operator-tools.md)

@@ -19,6 +19,7 @@ use crate::status::building::{BoxFilter, BuildingStatus};
 use crate::status::grant::PollGrant;
 use crate::status::local::{LocalStatus, STATUS_PATH};
 use crate::status::probe::ProbeResult;
+use crate::status::site::SiteViewer;
 
 pub fn create_router() -> Router<Arc<Server>> {
     Router::new()
@@ -129,15 +130,15 @@ async fn get_building_status(
     query: Result<Query<BoxFilter>, QueryRejection>,
 ) -> Result<Json<BuildingStatus>, ApiError> {
     let grant = authorize_viewer(&server, &headers).await?;
-    let Some(viewer) = &server.site_viewer else {
-        return Err(ApiError::new(
-            StatusCode::CONFLICT,
-            "this box is not enrolled; run `kvmesh join` first",
-        ));
-    };
+    let viewer = require_viewer(&server)?;
     Ok(Json(
         viewer.collect_status(grant, &parse_query(query)?).await,
     ))
+}
+
+pub(super) fn require_viewer(server: &Server) -> Result<&SiteViewer, ApiError> {
+    let message = "this box is not enrolled; run `kvmesh join` first";
+    (server.site_viewer.as_ref()).ok_or_else(|| ApiError::new(StatusCode::CONFLICT, message))
 }
 
 fn require_owner(server: &Server, headers: &HeaderMap) -> Result<(), ApiError> {

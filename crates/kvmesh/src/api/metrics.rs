@@ -6,14 +6,16 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use prometheus_client::encoding::text::{encode_eof, encode_registry};
+use prometheus_client::encoding::text::{encode, encode_eof, encode_registry};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
-use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::registry::Registry;
 use serde::Serialize;
 
-use super::Server;
+use super::management::require_viewer;
+use super::{ApiError, Server};
+use crate::status::building::BoxFilter;
 use crate::status::failures::FailureCause;
 use crate::status::waits::{WaitLog, WaitSummary};
 use crate::status::{count_reachable, list_neighbors};
@@ -28,6 +30,33 @@ pub async fn get_metrics(State(server): State<Arc<Server>>) -> impl IntoResponse
         .and_then(|()| encode_eof(&mut text))
         .expect("writing to a String cannot fail");
     ([(header::CONTENT_TYPE, CONTENT_TYPE)], text)
+}
+
+/// Polls the zone's boxes for some seconds, and returns the results so far. It names no flat.
+pub async fn get_building_metrics(
+    State(server): State<Arc<Server>>,
+) -> Result<impl IntoResponse, ApiError> {
+    let viewer = require_viewer(&server)?;
+    let status = viewer.collect_status(None, &BoxFilter::default()).await;
+    #[rustfmt::skip]
+    let gauges = [
+        ("boxes", status.totals.box_count, "Members of this box's zone"),
+        ("pending_boxes", status.pending_count, "Boxes whose poll is due or running"),
+        ("problem_boxes", status.totals.problem_box_count, "Boxes with any problem"),
+        ("warnings", status.warnings.len(), "Warnings of the building view"),
+    ];
+    let mut registry = Registry::with_prefix("kvmesh_building");
+    for (name, value, help) in gauges {
+        registry.register(name, help, ConstGauge::new(value as u64));
+    }
+    let problems = Family::<_, Gauge>::default();
+    for group in &status.problem_groups {
+        (problems.get_or_create(&create_label("code", group.code))).set(group.box_count as i64);
+    }
+    registry.register("problems", "Boxes with each problem", problems);
+    let mut text = String::new();
+    encode(&mut text, &registry).expect("writing to a String cannot fail");
+    Ok(([(header::CONTENT_TYPE, CONTENT_TYPE)], text))
 }
 
 /// The encoder appends `_total` to a counter's name.

@@ -129,6 +129,7 @@ pub async fn create_router(
     let router = Router::new()
         .route("/healthz", get(async || Json(json!({"status": "ok"}))))
         .route("/metrics", get(metrics::get_metrics))
+        .route("/metrics/building", get(metrics::get_building_metrics))
         .merge(generation_router)
         .merge(openai::create_router())
         .merge(ollama::create_router())

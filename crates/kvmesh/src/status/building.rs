@@ -30,7 +30,7 @@ const MAX_EVIDENCE_COUNT: usize = 3;
 
 /// Selects [`BuildingStatus::boxes`]. The browser shares the radio with the mesh, so it asks for
 /// only the rows that it shows.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct BoxFilter {
     /// Part of a label, in any case, or an ID as `kvmesh members` prints it.
     flat: Option<String>,

@@ -1,8 +1,9 @@
 //! The operator learns of requests that fail.
 
+use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{CHAT_PATH, TestBox, create_chat_request, create_text};
+use crate::harness::{CHAT_PATH, TestBox, create_chat_request, create_text, wait_until};
 
 fn read_metrics(test_box: &TestBox, path: &str) -> String {
     test_box.send_request("GET", path, &[], "").text
@@ -56,4 +57,18 @@ fn repeated_refusals_are_counted_by_cause_and_shown_only_to_the_owner_and_the_op
         assert!(text.contains(expected_text), "{text}");
         assert_eq!(output.status.code(), Some(1));
     }
+}
+
+#[test]
+fn office_box_exports_the_number_of_unreachable_boxes() {
+    let office = TestBox::start_member("office", None);
+    let mut flat = TestBox::start_member("Flat 1A", Some(&office));
+    office.wait_for_members(2);
+    flat.stop_process(Signal::KILL);
+    let metrics = wait_until("the poll has timed out", || {
+        Some(read_metrics(&office, "/metrics/building"))
+            .filter(|text| text.contains("kvmesh_building_problems{code=\"unreachable\"} 1\n"))
+    });
+    assert!(metrics.contains("kvmesh_building_boxes 2\n"), "{metrics}");
+    assert!(!metrics.contains("Flat 1A"), "{metrics}");
 }
