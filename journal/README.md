@@ -94,6 +94,7 @@ Each file records one design decision: the problem, every option with its number
 - [Drafted tokens](drafts.md)
 - [The state codec](state-codec.md)
 - [The codec's speed](codec-speed.md)
+- [A faster state codec, calibrated from the GGUF file](sparse-codec.md)
 
 ## APIs and packaging
 

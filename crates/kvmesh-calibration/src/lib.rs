@@ -26,10 +26,12 @@ use serde::Serialize;
 
 pub use self::runner::Runner;
 
-/// The estimated KL divergences to try, until the measured loss is acceptable. Half the divergence
+/// The estimated KL divergences to try, until the measured one meets the target. Half the divergence
 /// costs about a fifth more bytes.
-const DIVERGENCES: [f64; 3] = [0.0025, 0.001, 0.0004];
-/// The KL divergence that coding may add to the control's.
+const DIVERGENCES: [f64; 4] = [0.0025, 0.0015, 0.0009, 0.0005];
+/// The KL divergence that coding should add to the control's at most.
+const TARGET_ADDED_DIVERGENCE: f64 = 0.004;
+/// A model is refused if even the finest calibration adds more.
 const MAX_ADDED_DIVERGENCE: f64 = 0.01;
 
 #[derive(Debug, thiserror::Error)]
@@ -91,26 +93,12 @@ impl Calibrator<'_> {
         let texts = texts::generate_texts(self)?;
         let mut layers = metric::collect_statistics(self, &texts.sequences)?;
         sensitivity::weight_layers(self, &texts.probes, &mut layers)?;
-        let mut last_report = None;
-        for divergence in DIVERGENCES {
+        select_calibration(|divergence| {
             let finish_layer = self.start_stage("Fitting the codec", layers.len());
             let content = fit_calibration(&layers, divergence, &self.model_digest, finish_layer);
             let codec = Codec::parse(&content).expect("a fitted calibration is valid");
-            let report = quality::check_codec(self, &codec, &texts.checks)?;
-            if report.bytes_per_token >= report.uncoded_bytes_per_token {
-                return Err(last_report.map_or(
-                    CalibrationError::TooLarge(report),
-                    CalibrationError::Harmful,
-                ));
-            }
-            if report.divergence <= report.control_divergence + MAX_ADDED_DIVERGENCE {
-                return Ok((content, report));
-            }
-            last_report = Some(report);
-        }
-        Err(CalibrationError::Harmful(
-            last_report.expect("a divergence was tried"),
-        ))
+            Ok((content, quality::check_codec(self, &codec, &texts.checks)?))
+        })
     }
 
     fn check_shapes(&self) -> Result<()> {
@@ -169,4 +157,59 @@ impl Calibrator<'_> {
             .map(|index| run_task(index).inspect(|_| finish_step()))
             .collect()
     }
+}
+
+/// `fit_and_check` receives an estimated divergence.
+fn select_calibration(
+    mut fit_and_check: impl FnMut(f64) -> Result<(Bytes, Report)>,
+) -> Result<(Bytes, Report)> {
+    let compute_loss = |report: &Report| report.divergence - report.control_divergence;
+    let (mut content, mut report) = fit_and_check(DIVERGENCES[0])?;
+    if report.bytes_per_token >= report.uncoded_bytes_per_token {
+        return Err(CalibrationError::TooLarge(report));
+    }
+    for &divergence in &DIVERGENCES[1..] {
+        if compute_loss(&report) <= TARGET_ADDED_DIVERGENCE {
+            break;
+        }
+        let finer = fit_and_check(divergence)?;
+        if finer.1.bytes_per_token >= report.uncoded_bytes_per_token {
+            break;
+        }
+        (content, report) = finer;
+    }
+    match compute_loss(&report) <= MAX_ADDED_DIVERGENCE {
+        true => Ok((content, report)),
+        false => Err(CalibrationError::Harmful(report)),
+    }
+}
+
+#[test]
+fn steps_become_finer_until_the_loss_is_small_or_the_model_is_refused() {
+    let select_size = |loss_factor: f64, uncoded_bytes_per_token| {
+        let result = select_calibration(|divergence| {
+            let report = Report {
+                bytes_per_token: (4.5 / divergence).round() as usize,
+                uncoded_bytes_per_token,
+                divergence: 0.02 + loss_factor * divergence,
+                control_divergence: 0.02,
+                top_token_agreement: 1.0,
+                control_top_token_agreement: 1.0,
+            };
+            Ok((Bytes::new(), report))
+        });
+        result.map(|(_, report)| report.bytes_per_token)
+    };
+    assert_eq!(select_size(1.0, 10_000).unwrap(), 1800);
+    assert_eq!(select_size(2.0, 10_000).unwrap(), 3000);
+    assert_eq!(select_size(15.0, 10_000).unwrap(), 9000);
+    assert_eq!(select_size(6.0, 4000).unwrap(), 3000);
+    for (loss_factor, uncoded_bytes) in [(25.0, 10_000), (8.0, 4000), (f64::NAN, 10_000)] {
+        let result = select_size(loss_factor, uncoded_bytes);
+        assert!(matches!(result, Err(CalibrationError::Harmful(_))));
+    }
+    assert!(matches!(
+        select_size(1.0, 1800),
+        Err(CalibrationError::TooLarge(_))
+    ));
 }

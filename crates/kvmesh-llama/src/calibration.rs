@@ -17,10 +17,17 @@ use crate::{Kernels, LoadError, load_weights};
 
 /// For the files of `scripts/get-model.sh`, so that their boxes need no setup. Only the one in use
 /// is read into memory.
-static BUILT_IN_CALIBRATIONS: &[BuiltInCalibration] = &[BuiltInCalibration {
-    content: include_bytes!("../calibrations/SmolLM2-135M-Instruct-Q8_0.gguf.calibration"),
-    variant_digests: &[],
-}];
+static BUILT_IN_CALIBRATIONS: &[BuiltInCalibration] = &[
+    BuiltInCalibration {
+        content: include_bytes!("../calibrations/SmolLM2-135M-Instruct-Q8_0.gguf.calibration"),
+        variant_digests: &[],
+    },
+    BuiltInCalibration {
+        content: include_bytes!("../calibrations/granite-4.0-350m-Q8_0.gguf.calibration"),
+        // Q5_0.
+        variant_digests: &["c36c01f0f9d26c51e51976e9aee6bfda31d973a4ffc74fda1ecddc0b0b98c822"],
+    },
+];
 /// Only limits what the tokenizer accepts.
 const MAX_TEXT_TOKENS: usize = 1 << 20;
 
