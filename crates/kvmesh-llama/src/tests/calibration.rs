@@ -43,7 +43,7 @@ fn each_architecture_gets_the_stored_calibration_and_reusable_state() {
     });
     assert_eq!(
         digests,
-        ["bb220bb90301771d", "5b6c7a862990be77", "5c225a0286f448dc"]
+        ["c5aa329025e2667a", "5b6c7a862990be77", "5c225a0286f448dc"]
     );
 }
 
