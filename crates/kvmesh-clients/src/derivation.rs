@@ -6,12 +6,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use serde_json::Value;
 
-use crate::prefix_plan::{ToolGroup, plan_prefixes};
+use crate::prefix_plan::{ToolGroup, compute_universal_share, plan_prefixes};
 use crate::profile::{ClientProfile, MAX_PRIVATE_BYTES, PreparedPrefix, get_tool_name};
 use crate::recording::Recording;
 
 /// Home Assistant and MCP clients put it between a tool's provider and its own name.
 const NAMESPACE_SEPARATOR: &str = "__";
+/// A client's basic tools are assumed to have at most this many providers. Only a hint depends on it.
+const MAX_BASE_GROUP_COUNT: usize = 5;
 /// The published size of a demonstration home's private text is rounded up to a multiple of this.
 const PRIVATE_SIZE_STEP_BYTES: usize = 256;
 
@@ -46,6 +48,9 @@ pub struct Derivation {
     pub private_tool_names: BTreeSet<String>,
     /// The recordings that have no public tool, although they have tools.
     pub unmatched_indexes: Vec<usize>,
+    /// Most tools are in every recording, although they have several providers. A recording with few
+    /// devices would show which of them are optional.
+    pub lacks_small_home: bool,
 }
 
 struct RecordedTool<'a> {
@@ -119,6 +124,9 @@ pub fn derive_profile(
     Ok(Derivation {
         profile,
         home_count,
+        lacks_small_home: groups.iter().filter(|group| group.is_universal).count()
+            > MAX_BASE_GROUP_COUNT
+            && compute_universal_share(&groups) > 0.5,
         private_tool_names: (private_tools.iter())
             .map(|tool| get_tool_name(tool.definition).to_owned())
             .collect(),
@@ -191,36 +199,68 @@ fn collect_tools(recordings: &[Recording]) -> Vec<RecordedTool<'_>> {
 
 /// Groups the tools that have one namespace and always occur together. A household computes all
 /// tools after its first unprepared group, so the groups of all recordings come first, and then the
-/// large ones.
+/// large ones. The former keep the client's order, with which granite chose tools best.
 fn order_tools(
     tools: Vec<RecordedTool<'_>>,
     recording_count: usize,
 ) -> (Vec<RecordedTool<'_>>, Vec<ToolGroup>) {
-    let mut tools_by_group = BTreeMap::<_, Vec<_>>::new();
-    for tool in tools {
+    let mut tools_by_group = BTreeMap::<_, (usize, Vec<_>)>::new();
+    for (index, tool) in tools.into_iter().enumerate() {
         let name = get_tool_name(tool.definition);
         let namespace = name.split_once(NAMESPACE_SEPARATOR).map(|(start, _)| start);
-        let key = (namespace, tool.recording_indexes.clone());
-        tools_by_group.entry(key).or_default().push(tool);
+        let key = (
+            lists_names(tool.definition),
+            namespace,
+            tool.recording_indexes.clone(),
+        );
+        tools_by_group
+            .entry(key)
+            .or_insert((index, Vec::new()))
+            .1
+            .push(tool);
     }
-    let describe_group = |tools: &[RecordedTool]| {
-        let size_bytes: usize = tools.iter().map(|tool| tool.size_bytes).sum();
+    let rank_group = |((lists_names, _, recording_indexes), (first_index, tools)): (
+        (bool, _, BTreeSet<_>),
+        (usize, Vec<_>),
+    )| {
+        let is_optional = lists_names || recording_indexes.len() < recording_count;
+        let size_bytes: usize = tools
+            .iter()
+            .map(|tool: &RecordedTool| tool.size_bytes)
+            .sum();
+        let size_rank = Reverse(is_optional.then_some(size_bytes));
         (
-            tools[0].recording_indexes.len() == recording_count,
+            (lists_names, is_optional, size_rank, first_index),
             size_bytes,
+            tools,
         )
     };
     let (mut ordered_tools, mut groups) = (Vec::new(), Vec::new());
-    for tools in
-        (tools_by_group.into_values()).sorted_by_key(|tools| Reverse(describe_group(tools)))
+    for ((_, is_optional, ..), size_bytes, tools) in
+        (tools_by_group.into_iter().map(rank_group)).sorted_by_key(|(rank, ..)| *rank)
     {
-        let (is_universal, size_bytes) = describe_group(&tools);
         groups.push(ToolGroup {
             tool_indexes: ordered_tools.len()..ordered_tools.len() + tools.len(),
             size_bytes,
-            is_universal,
+            is_universal: !is_optional,
         });
         ordered_tools.extend(tools);
     }
     (ordered_tools, groups)
+}
+
+/// Whether an `enum` in `schema` has a value like "Shopping list". Two homes have such a tool in
+/// common by chance, and other homes have their own, so it is ordered last.
+fn lists_names(schema: &Value) -> bool {
+    let is_name = |text: &str| {
+        text.contains(' ')
+            || (text.starts_with(char::is_uppercase) && text.contains(char::is_lowercase))
+    };
+    let values = schema["enum"].as_array().into_iter().flatten();
+    values.filter_map(Value::as_str).any(is_name)
+        || match schema {
+            Value::Array(items) => items.iter().any(lists_names),
+            Value::Object(fields) => fields.values().any(lists_names),
+            _ => false,
+        }
 }

@@ -10,8 +10,8 @@ use itertools::Itertools;
 
 use crate::profile::{ClientProfile, MAX_PREFIX_COUNT, PreparedPrefix};
 
-/// Of the trie, as compact JSON. That is about 16,000 tokens, which a box computes in six minutes.
-const MAX_PREPARED_BYTES: usize = 60_000;
+/// Of the trie, as compact JSON. That is about 16,000 tokens.
+const MAX_PREPARED_BYTES: usize = 54_000;
 /// The assumed share of households that edit the client's first paragraph.
 const EDIT_PROBABILITY: f64 = 0.15;
 /// Demonstration homes do not show how common a group is.
@@ -101,14 +101,18 @@ pub(crate) fn plan_prefixes(
 /// If the recordings differ in few tools, as those of two fully equipped homes do, the others may be
 /// optional too. If they differ in most, the rest is what every home has.
 fn estimate_universal_probability(groups: &[ToolGroup]) -> f64 {
+    1.0 - (1.0 - OPTIONAL_GROUP_PROBABILITY) * compute_universal_share(groups).powi(3)
+}
+
+/// The share of the tools' bytes that every recording has.
+pub(crate) fn compute_universal_share(groups: &[ToolGroup]) -> f64 {
     let sum_bytes = |is_universal| -> f64 {
         let groups = groups
             .iter()
             .filter(|group| group.is_universal == is_universal);
         groups.map(|group| group.size_bytes as f64).sum()
     };
-    let universal_share = sum_bytes(true) / (sum_bytes(true) + sum_bytes(false)).max(1.0);
-    1.0 - (1.0 - OPTIONAL_GROUP_PROBABILITY) * universal_share.powi(3)
+    sum_bytes(true) / (sum_bytes(true) + sum_bytes(false)).max(1.0)
 }
 
 impl Plan {

@@ -104,6 +104,21 @@ fn devices_of_two_similar_homes_stay_private_beside_a_third() {
 }
 
 #[test]
+fn tool_that_lists_a_homes_names_is_ordered_last() {
+    let mut recordings = create_recordings();
+    let tool =
+        json!({"function": {"name": "todo__get", "parameters": {"list": {"enum": ["Shopping"]}}}});
+    recordings
+        .iter_mut()
+        .for_each(|recording| recording.tools.insert(0, tool.clone()));
+    let derivation = derive_profile(&recordings, &DerivationOptions::default()).unwrap();
+    assert_eq!(
+        list_names(&derivation.profile.tools),
+        ["light__set", "media__play", "fan__set", "todo__get"]
+    );
+}
+
+#[test]
 fn omitted_parts_are_not_published() {
     let profile = derive_without(&["paragraph-1", "media__play"]).unwrap();
     assert!(profile.paragraphs.is_empty());
@@ -185,6 +200,7 @@ fn plan_of_many_groups_is_bounded() {
     });
     let derivation = derive_profile(&recordings, &DerivationOptions::default()).unwrap();
     derivation.profile.validate().unwrap();
+    assert!(derivation.lacks_small_home);
 }
 
 #[test]

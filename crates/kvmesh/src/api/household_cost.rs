@@ -17,6 +17,8 @@ use crate::admin_messages::{HouseholdCost, PROFILE_PREVIEW_PATH, ProfilePreviewR
 
 /// A tool call, its result and a short reply.
 const MIN_FREE_TOKENS: usize = 256;
+/// A further prefix repeats half a block on average, and has its own text after the last tool.
+const BRANCH_TOKENS: usize = kvmesh_core::key::BLOCK_TOKENS * 3 / 4;
 
 pub fn create_router() -> Router<Arc<Server>> {
     Router::new().route(PROFILE_PREVIEW_PATH, post(preview_profile))
@@ -88,7 +90,8 @@ impl Server {
             })?;
         let public_token_count = sample.public_tokens.len();
         let prepared_token_count = public_token_count.saturating_sub(template_token_count) as f64
-            * profile.compute_plan_size_ratio();
+            * profile.compute_plan_size_ratio()
+            + ((profile.prefixes.len() - 1) * BRANCH_TOKENS) as f64;
         let mesh = get_mesh(self)?;
         let other_contexts = (mesh.list_context_sizes().into_iter())
             .filter_map(|(member, tokens)| (member.id != mesh.local_id()).then_some(tokens));

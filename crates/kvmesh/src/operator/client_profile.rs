@@ -136,6 +136,11 @@ fn publish_profile(options: PublishOptions, output: Output) -> anyhow::Result<()
             "warning: each request without system text counts as another home; check that no tool above is a home's own"
         );
     }
+    if derivation.lacks_small_home {
+        eprintln!(
+            "warning: most tools are in every recording, so households with fewer devices will wait longer than necessary; also record a home with a single lamp"
+        );
+    }
     let costs = preview_profile_cost(&session.client, name, &text)?;
 
     let heads = session.register.list_heads(&get_profile_key(name));
