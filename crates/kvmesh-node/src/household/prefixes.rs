@@ -56,10 +56,22 @@ impl Prefix {
         if other.further_messages.is_none() && text.starts_with(other_text) {
             return Some(other.clone());
         }
-        let common_bytes = (text.bytes().zip(other_text.bytes()))
-            .take_while(|(left, right)| left == right)
-            .count();
-        let text = remove_last_word(&text[..text.floor_char_boundary(common_bytes)]);
+        // A client profile moves the text that changes into a second message.
+        if let (Some([last]), Some([other_last])) = (
+            self.further_messages.as_deref(),
+            other.further_messages.as_deref(),
+        ) && text == other_text
+        {
+            let last = match last.starts_with(other_last) {
+                true => other_last,
+                false => find_common_words(last, other_last),
+            };
+            return Some(Self {
+                further_messages: Some(vec![last.to_owned()]),
+                ..self.clone()
+            });
+        }
+        let text = find_common_words(text, other_text);
         let part = Self {
             text: Some(text.to_owned()),
             further_messages: None,
@@ -68,6 +80,13 @@ impl Prefix {
         (text.len() >= self.marked_bytes && 2 * part.count_bytes() > self.count_bytes())
             .then_some(part)
     }
+}
+
+fn find_common_words<'a>(text: &'a str, other_text: &str) -> &'a str {
+    let common_bytes = (text.bytes().zip(other_text.bytes()))
+        .take_while(|(left, right)| left == right)
+        .count();
+    remove_last_word(&text[..text.floor_char_boundary(common_bytes)])
 }
 
 /// What follows a word can change its tokens.
@@ -121,9 +140,9 @@ impl PrefixTable {
         let stable_part = (self.entries.iter())
             .filter(|entry| entry.prefix != prefix)
             .filter_map(|entry| prefix.find_stable_part(&entry.prefix))
-            .max_by_key(|part| part.get_text().len());
-        let mut has_changed = self.count_use(prefix);
-        has_changed |= stable_part.is_some_and(|part| self.count_use(part));
+            .max_by_key(Prefix::count_bytes);
+        let mut has_changed = self.count_use(prefix, false);
+        has_changed |= stable_part.is_some_and(|part| self.count_use(part, true));
         self.entries
             .sort_by(|left, right| right.use_count.total_cmp(&left.use_count));
         let kept_count = (self.entries)
@@ -147,14 +166,12 @@ impl PrefixTable {
         self.entries.truncate(MAX_ENTRY_COUNT);
     }
 
-    /// Returns whether `prefix` became recurring.
-    fn count_use(&mut self, prefix: Prefix) -> bool {
+    /// Returns whether `prefix` became recurring. A stable part `is_recurring`, because it comes from two prompts.
+    fn count_use(&mut self, prefix: Prefix, is_recurring: bool) -> bool {
         if let Some(entry) = self.entries.iter_mut().find(|entry| entry.prefix == prefix) {
             entry.use_count += 1.0;
             return !std::mem::replace(&mut entry.is_recurring, true);
         }
-        // A stable part comes from two prompts.
-        let is_recurring = prefix.further_messages.is_none();
         self.entries.push(Entry {
             prefix,
             use_count: 1.0,

@@ -223,6 +223,33 @@ fn staged_text_is_prepared_before_its_activation() {
 }
 
 #[test]
+fn devices_before_a_changing_line_are_rebuilt_on_a_staged_text() {
+    run_simulation(async {
+        let mesh = start_prepared_mesh().await;
+        let send_at = async |minute| {
+            let text = format!(
+                "{}\nIt is 9:{minute}",
+                FLAT.create_paragraphs().join("\n\n")
+            );
+            ask_model(&mesh, "house", create_chat(&[text], FLAT.tool_names))
+                .await
+                .0
+        };
+        for minute in 10..13 {
+            send_at(minute).await;
+        }
+        mesh.stage_template("house", &create_house_text("edit"))
+            .await;
+        sleep_seconds(600).await;
+        mesh.publish_template("house", &create_house_text("edit"))
+            .await;
+        sleep_seconds(1).await;
+        let token_count = send_at(30).await;
+        assert!(token_count < DEVICE_TOKENS / 2, "{token_count}");
+    });
+}
+
+#[test]
 fn other_requests_keep_their_order() {
     run_simulation(async {
         let mesh = start_prepared_mesh().await;
