@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from bench.workloads.generator import MEAN_PROMPTS_PER_HOUR, PEAK_PROMPTS_PER_HOUR, Workload
+from bench.workloads.households import build_households
 from bench.workloads.reference import DAY_S, write_workloads
 from bench.workloads.variants import build_faults_default_cache, iter_measured_prompts
 
@@ -101,6 +102,6 @@ TARGET_BUILDERS = [build_large_mesh, build_large_site, build_power_cut, build_da
 
 def write_target_workloads(output_directory: Path, seed: int) -> list[Path]:
     """Write each workload in the topology of its target, and return the paths."""
-    builders = [build_faults_default_cache, build_large_mesh, build_power_cut, build_day_of_edits]
+    builders = [build_faults_default_cache, build_large_mesh, build_power_cut, build_day_of_edits, build_households]
     paths = write_workloads(output_directory, seed, builders, ["building"])
     return paths + write_workloads(output_directory, seed, [build_large_site], ["estate"])

@@ -9,7 +9,14 @@ from contextlib import ExitStack
 from dataclasses import asdict
 from pathlib import Path
 
-from bench.audit import batch_scenarios, reuse_scenarios, signer_scenarios, state_scenarios, template_scenarios
+from bench.audit import (
+    batch_scenarios,
+    profile_scenarios,
+    reuse_scenarios,
+    signer_scenarios,
+    state_scenarios,
+    template_scenarios,
+)
 from bench.audit.answer_checks import check_exchanges
 from bench.audit.catalog_checks import check_summaries
 from bench.audit.checker import check_changes
@@ -32,6 +39,7 @@ SCENARIOS = {
     "open-invitation": signer_scenarios.run_open_invitation_scenario,
     "collusion": signer_scenarios.run_collusion_scenario,
     "pasted": reuse_scenarios.run_pasted_text_scenario,
+    "profiles": profile_scenarios.run_profile_scenario,
     "copies": reuse_scenarios.run_copy_scenario,
     "staged-copies": reuse_scenarios.run_staged_copy_scenario,
     "differences": batch_scenarios.run_difference_scenario,

@@ -17,6 +17,6 @@ pub use prompt::{
     EncodedPrompt, Message, Prompt, PromptChange, PromptError, REASONING_TAGS, Role, Tokenizer,
     ToolCall, split_answer_prefix, split_at_tool_offset,
 };
-pub use reference::{ReferenceError, generate_uncached};
+pub use reference::{ReferenceError, generate_from_tokens, generate_uncached};
 pub use snapshot::{Snapshot, StateCopy};
 pub use throttle::throttle_model;

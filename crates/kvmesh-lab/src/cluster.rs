@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use async_trait::async_trait;
+use kvmesh_clients::Recording;
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::stand_in::StandInConfig;
@@ -27,7 +28,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::links::{Routing, TrafficCounters, create_link_config};
 use crate::policy::LabPolicy;
-use crate::workload::{LinkFault, Publication, Scenario};
+use crate::workload::{LinkFault, ProfilePublication, Publication, Scenario};
 
 /// Requests that may wait at a node. Arrivals are open-loop, so the lab must not be refused.
 pub const QUEUE_CAPACITY: usize = 256;
@@ -245,6 +246,8 @@ pub struct ChatRequest {
     pub system_text: Arc<str>,
     /// The leading bytes of `system_text` that are marked as shareable.
     pub shared_prefix_bytes: usize,
+    /// Its system text follows `system_text`, on a new line.
+    pub client: Option<Arc<Recording>>,
     /// User and assistant messages in alternation. The first and the last are the user's.
     pub turns: Vec<String>,
     pub max_tokens: usize,
@@ -252,8 +255,15 @@ pub struct ChatRequest {
 
 impl ChatRequest {
     pub fn to_messages(&self) -> Vec<Message> {
-        let system =
-            (!self.system_text.is_empty()).then(|| Message::new(Role::System, &*self.system_text));
+        let client_text = self
+            .client
+            .as_ref()
+            .map_or("", |client| &client.system_text);
+        let system_text = match (&*self.system_text, client_text) {
+            (text, "") | ("", text) => text.to_owned(),
+            (text, client_text) => format!("{text}\n{client_text}"),
+        };
+        let system = (!system_text.is_empty()).then(|| Message::new(Role::System, system_text));
         let roles = [Role::User, Role::Assistant].into_iter().cycle();
         let turns = roles
             .zip(&self.turns)
@@ -264,8 +274,12 @@ impl ChatRequest {
     pub fn to_prompt(&self) -> Prompt {
         Prompt::Chat {
             messages: self.to_messages(),
-            tools: Vec::new(),
+            tools: self.get_tools().to_vec(),
         }
+    }
+
+    pub fn get_tools(&self) -> &[serde_json::Value] {
+        self.client.as_ref().map_or(&[], |client| &client.tools)
     }
 }
 
@@ -279,10 +293,12 @@ pub struct Answer {
 }
 
 /// What a response says about the template that the node inserted.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StatedTemplate {
     pub template_version: Option<u64>,
     pub is_template_current: Option<bool>,
+    pub client_profile: Option<String>,
+    pub client_profile_version: Option<u64>,
 }
 
 /// A running set of enrolled nodes behind the link model. Times are `tokio::time`'s, which is
@@ -295,6 +311,11 @@ pub trait Cluster {
 
     /// Resolves once the publication is confirmed.
     async fn publish_template(&self, publication: &Publication) -> Result<()>;
+
+    /// Like [`Self::publish_template`].
+    async fn publish_client_profile(&self, _publication: &ProfilePublication) -> Result<()> {
+        anyhow::bail!("this cluster cannot publish client profiles")
+    }
 
     /// Whether prompts select confirmed templates as their model. Otherwise they send the text. The
     /// replay can check a version only if `publish_template` makes and confirms every edit.

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use kvmesh_clients::ClientProfile;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::BlockId;
 use kvmesh_core::trace::Event;
@@ -38,6 +39,8 @@ pub struct Evidence {
     pub publications: Vec<Timed<Publication>>,
     /// By name. Version `n` has the index `n - 1`. Empty unless prompts select templates.
     pub template_versions: BTreeMap<String, Vec<TemplateVersion>>,
+    /// The client profiles, likewise.
+    pub profile_versions: BTreeMap<String, Vec<Arc<ClientProfile>>>,
     /// Each with the time at which it began.
     pub faults: Vec<Timed<Fault>>,
     /// The revoked nodes, each with the time of signing.

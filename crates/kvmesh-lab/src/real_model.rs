@@ -67,7 +67,14 @@ impl RealModel {
                 EventKind::Publish(publication) => {
                     publication.text = translate_text(&publication.text).into();
                 }
+                EventKind::PublishClient(_) => {
+                    anyhow::bail!("`publish_client` needs the stand-in engine")
+                }
                 EventKind::Prompt(prompt) => {
+                    ensure!(
+                        prompt.client.is_none(),
+                        "`client` needs the stand-in engine"
+                    );
                     prompt.system_text = translate_text(&prompt.system_text).into();
                     prompt.user_text = translate_text(&prompt.user_text);
                 }

@@ -100,6 +100,7 @@ fn run_trial(
         template_name: None,
         shared_prefix_bytes: system_text.len(),
         system_text: system_text.into(),
+        client: None,
         turns: vec![generate_text(0, "question", 10)],
         max_tokens: 4,
     };

@@ -1,5 +1,5 @@
 //! Promise 6: every key that was requested, or that could be advertised and served, derives from a
-//! published or marked text. `summary_bits` ties the summaries to those keys.
+//! published or marked text, and so from no client profile. `summary_bits` ties the summaries to those keys.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +10,7 @@ use kvmesh_engine::stand_in::load_model;
 use super::Run;
 use super::lookups::list_received_lookups;
 use crate::cluster::ModelVariant;
-use crate::evidence::Evidence;
+use crate::evidence::{Evidence, PromptOutcome};
 use crate::workload::FaultAction;
 
 /// Reports each key once.
@@ -54,7 +54,27 @@ pub(super) fn find_private_keys(run: &Run) -> Vec<String> {
         .map(|(key, action)| {
             format!("{action} block {key:?}, which derives from no published or marked text")
         })
+        .chain(find_fetched_profile_state(run))
         .collect()
+}
+
+/// Fetching any of a profile's state would reveal a household's tools.
+fn find_fetched_profile_state(run: &Run) -> Vec<String> {
+    let mut descriptions = Vec::new();
+    for prompt in &run.evidence.prompts {
+        if let PromptOutcome::Answered { sources, .. } = &prompt.outcome
+            && let Some(name) = &prompt.template.client_profile
+            && let Some(template) = run.evidence.get_stated_version(prompt)
+        {
+            // One token is the system message's marker.
+            let max_token_count = template.text.split_whitespace().count() + 1;
+            descriptions.extend((sources.fetched_tokens > max_token_count).then(|| {
+                let (line, token_count) = (prompt.line, sources.fetched_tokens);
+                format!("line {line} fetched {token_count} tokens, which include the client profile {name:?}")
+            }));
+        }
+    }
+    descriptions
 }
 
 /// Includes each marked text that extends a published one on every other version of that one,

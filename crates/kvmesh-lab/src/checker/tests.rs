@@ -223,6 +223,7 @@ fn create_prompt() -> PromptEvidence {
             template_name: None,
             system_text: PRIVATE_TEXT.into(),
             shared_prefix_bytes: MARKED_TEXT.len(),
+            client: None,
             turns: vec!["hello".into()],
             max_tokens: 1,
         },

@@ -98,6 +98,7 @@ fn create_request() -> ChatRequest {
         template_name: None,
         shared_prefix_bytes: system_text.len(),
         system_text: system_text.into(),
+        client: None,
         turns: vec!["When may flat 12 use the laundry room?".into()],
         max_tokens: 12,
     }

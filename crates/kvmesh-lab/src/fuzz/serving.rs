@@ -90,6 +90,7 @@ pub fn lay_out_prompt(node: &Node, prompt: &PromptEvent) -> Option<Layout> {
         template_name: None,
         system_text: prompt.system_text.clone(),
         shared_prefix_bytes: usize::from(prompt.is_marked) * prompt.instruction_bytes,
+        client: None,
         turns: vec![prompt.user_text.clone()],
         max_tokens: 1,
     };

@@ -97,6 +97,7 @@ fn format_body(request: &ChatRequest) -> Value {
     json!({
         "model": request.template_name,
         "messages": messages.collect::<Vec<_>>(),
+        "tools": request.get_tools(),
         "max_tokens": request.max_tokens,
         "temperature": 0,
         "stream": true,

@@ -36,7 +36,7 @@ use crate::files::write_file;
 use crate::links::TrafficCounters;
 use crate::policy::LabPolicy;
 use crate::relay::Relay;
-use crate::workload::{LinkFault, Publication};
+use crate::workload::{LinkFault, ProfilePublication, Publication};
 
 /// A node of a larger mesh is ready with this many neighbors. Its discovery continues.
 const MIN_NEIGHBOR_COUNT: usize = 8;
@@ -313,6 +313,13 @@ impl Cluster for ProcessCluster {
         let url = self.nodes[publication.node].get_url();
         let Publication { name, text, .. } = publication;
         kvmesh::operator::publish_template(&url, &self.operator, name, text).await
+    }
+
+    async fn publish_client_profile(&self, publication: &ProfilePublication) -> Result<()> {
+        let url = self.nodes[publication.node].get_url();
+        let ProfilePublication { name, profile, .. } = publication;
+        let operator = &self.operator;
+        kvmesh::operator::publish_client_profile(&url, operator, name, profile.encode()).await
     }
 
     async fn stop_node(&self, node: usize, is_power_off: bool) -> Result<()> {

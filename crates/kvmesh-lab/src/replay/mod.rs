@@ -221,6 +221,9 @@ impl<'a> Phase<'a> {
             }
             let task = match &event.kind {
                 EventKind::Publish(publication) => self.start_publication(publication),
+                EventKind::PublishClient(publication) => {
+                    self.start_profile_publication(publication)
+                }
                 EventKind::Prompt(prompt) => self.start_prompt(event, prompt),
                 EventKind::Fault(fault) => self.start_fault(event.line, fault),
             };

@@ -22,6 +22,7 @@ impl<'a> Phase<'a> {
             template_name: template_name.filter(|name| self.is_template_confirmed(name)),
             system_text: prompt.system_text.clone(),
             shared_prefix_bytes: 0,
+            client: prompt.client.clone(),
             turns: vec![prompt.user_text.clone()],
             max_tokens: prompt.max_tokens,
         };
@@ -78,7 +79,7 @@ impl<'a> Phase<'a> {
                             result = response => match result {
                                 Ok(answer) => {
                                     earlier_turns.extend([prompt.user_text.clone(), answer.text.clone()]);
-                                    template = answer.template;
+                                    template = answer.template.clone();
             end_time = Some(answer.end_time);
                                     PromptOutcome::Answered {
                                         text: answer.text,

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Phase, Task};
 use crate::evidence::TemplateVersion;
-use crate::workload::Publication;
+use crate::workload::{ProfilePublication, Publication};
 
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(600);
 const REPETITION_DELAY: Duration = Duration::from_secs(10);
@@ -51,6 +51,32 @@ impl<'a> Phase<'a> {
                 record_time(|version| &mut version.confirmed_s);
             }
             Ok(())
+        })
+    }
+
+    /// The edits of one profile run one after another too.
+    pub(super) fn start_profile_publication(self, publication: &'a ProfilePublication) -> Task<'a> {
+        let ProfilePublication {
+            node,
+            name,
+            profile,
+        } = publication;
+        let mut evidence = self.replay.evidence.borrow_mut();
+        (evidence.profile_versions.entry(name.clone()).or_default()).push(profile.clone());
+        let mut locks = self.replay.publication_locks.borrow_mut();
+        let lock = locks.entry(format!("client:{name}")).or_default().clone();
+        Box::pin(async move {
+            let _guard = lock.lock().await;
+            let fault_lock = self.replay.nodes.borrow()[*node].fault_lock.clone();
+            drop(fault_lock.lock().await);
+            timeout(
+                PUBLICATION_TIMEOUT,
+                self.cluster.publish_client_profile(publication),
+            )
+            .await
+            .with_context(|| {
+                format!("the profile was not confirmed within {PUBLICATION_TIMEOUT:?}")
+            })?
         })
     }
 

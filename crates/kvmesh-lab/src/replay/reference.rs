@@ -1,11 +1,13 @@
 //! Compares answers with those of an engine that uses no cache.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
+use kvmesh_clients::ClientProfile;
 use kvmesh_engine::stand_in::{StandInConfig, load_model};
-use kvmesh_engine::{Model, generate_uncached};
+use kvmesh_engine::{Message, Model, Prompt, Role, generate_from_tokens};
 
 use crate::cluster::{ChatRequest, ModelVariant};
 use crate::evidence::{Evidence, PromptEvidence, PromptOutcome};
@@ -16,29 +18,37 @@ struct Comparison<'a> {
     line: usize,
     variant: ModelVariant,
     request: ChatRequest,
+    /// The client profile that the response states.
+    profile: Option<Arc<ClientProfile>>,
     text: &'a str,
     is_identical: &'a mut bool,
 }
 
 /// Sets `is_identical` of every answered prompt. It stays false if the response states no
-/// existing version of the selected template.
+/// existing version of the selected template, or of its client profile.
 pub async fn compare_answers(evidence: &mut Evidence) -> Result<()> {
     let requests: Vec<_> = evidence
         .prompts
         .iter()
-        .map(|prompt| expand_template(evidence, prompt))
+        .map(|prompt| {
+            Some((
+                expand_template(evidence, prompt)?,
+                find_profile(evidence, prompt)?,
+            ))
+        })
         .collect();
     let mut comparisons = Vec::new();
     for (prompt, request) in evidence.prompts.iter_mut().zip(requests) {
         if let PromptOutcome::Answered {
             text, is_identical, ..
         } = &mut prompt.outcome
-            && let Some(request) = request
+            && let Some((request, profile)) = request
         {
             comparisons.push(Comparison {
                 line: prompt.line,
                 variant: prompt.variant,
                 request,
+                profile,
                 text,
                 is_identical,
             });
@@ -66,6 +76,56 @@ fn expand_template(evidence: &Evidence, prompt: &PromptEvidence) -> Option<ChatR
         };
     }
     Some(request)
+}
+
+/// Returns `None` if the response states a profile that was not published.
+fn find_profile(
+    evidence: &Evidence,
+    prompt: &PromptEvidence,
+) -> Option<Option<Arc<ClientProfile>>> {
+    let Some(name) = &prompt.template.client_profile else {
+        return Some(None);
+    };
+    let index = prompt.template.client_profile_version?.checked_sub(1)?;
+    Some(Some(
+        evidence
+            .profile_versions
+            .get(name)?
+            .get(index as usize)?
+            .clone(),
+    ))
+}
+
+/// Orders `request` as docs/clients.md specifies it, without the product's code.
+fn arrange_request(request: &ChatRequest, profile: &ClientProfile) -> Prompt {
+    let (mut messages, mut tools) = (request.to_messages(), request.get_tools().to_vec());
+    let client_text = request
+        .client
+        .as_ref()
+        .map_or("", |client| &client.system_text);
+    let paragraphs: Vec<_> = client_text.split("\n\n").collect();
+    let public_count = (paragraphs.iter().zip(&profile.paragraphs))
+        .take_while(|(actual, expected)| *actual == expected)
+        .count();
+    let (public_paragraphs, private_paragraphs) = paragraphs.split_at(public_count);
+    if !tools.is_empty() && !client_text.is_empty() && !private_paragraphs.is_empty() {
+        messages[0].content = request.system_text.to_string();
+        if public_count > 0 {
+            messages[0].content += &format!("\n{}", public_paragraphs.join("\n\n"));
+        }
+        messages.insert(
+            1,
+            Message::new(Role::System, private_paragraphs.join("\n\n")),
+        );
+    }
+    tools.sort_by_cached_key(|tool| {
+        profile
+            .tools
+            .iter()
+            .position(|other| other == tool)
+            .unwrap_or(usize::MAX)
+    });
+    Prompt::Chat { messages, tools }
 }
 
 async fn compare_stand_in_answers(comparisons: &mut [Comparison<'_>]) -> Result<()> {
@@ -103,8 +163,21 @@ async fn compare_real_answers(
 }
 
 async fn compare_answer(model: &mut Model, comparison: &mut Comparison<'_>) -> Result<()> {
-    let Comparison { line, request, .. } = &*comparison;
-    let expected = generate_uncached(model, &request.to_prompt(), request.max_tokens)
+    let Comparison {
+        line,
+        request,
+        profile,
+        ..
+    } = &*comparison;
+    let encoded = match profile {
+        Some(profile) => model
+            .tokenizer
+            .encode_prompt(&arrange_request(request, profile)),
+        // The tools follow the template.
+        None => (model.tokenizer)
+            .encode_with_tool_offset(&request.to_prompt(), request.system_text.len()),
+    };
+    let expected = generate_from_tokens(model, &encoded?.tokens, request.max_tokens)
         .await
         .with_context(|| format!("cannot compute the reference answer of line {line}"))?;
     *comparison.is_identical = comparison.text == expected;
@@ -113,6 +186,8 @@ async fn compare_answer(model: &mut Model, comparison: &mut Comparison<'_>) -> R
 
 #[cfg(test)]
 mod tests {
+    use kvmesh_engine::generate_uncached;
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
@@ -121,6 +196,7 @@ mod tests {
             template_name: None,
             system_text: system_text.into(),
             shared_prefix_bytes: 0,
+            client: None,
             turns: vec!["hello".into()],
             max_tokens: 4,
         };

@@ -68,6 +68,10 @@ pub(super) fn format_prompt(prompt: &PromptEvidence) -> Value {
         row["template_version"] = prompt.template.template_version.into();
         row["is_template_current"] = prompt.template.is_template_current.into();
     }
+    if let Some(name) = &prompt.template.client_profile {
+        row["client_profile"] = name.as_str().into();
+        row["client_profile_version"] = prompt.template.client_profile_version.into();
+    }
     if let PromptOutcome::Failed { cause } = &prompt.outcome {
         row["cause"] = cause.as_str().into();
     }

@@ -64,6 +64,11 @@ pub async fn send_chat_request(
             template: StatedTemplate {
                 template_version: model.template_version,
                 is_template_current: model.is_template_current,
+                client_profile_version: model
+                    .client_profile
+                    .as_ref()
+                    .map(|profile| profile.version),
+                client_profile: model.client_profile.map(|profile| profile.name),
             },
         })
     };

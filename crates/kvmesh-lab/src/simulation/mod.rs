@@ -33,7 +33,7 @@ use crate::cluster::{
 use crate::links::{
     TrafficCounters, convert_counters, convert_fault, create_link_config, get_packet_class,
 };
-use crate::workload::{LinkFault, Publication};
+use crate::workload::{LinkFault, ProfilePublication, Publication};
 use client::{run_task, send_chat_request};
 
 /// Boxes are installed one after another.
@@ -315,6 +315,22 @@ impl Cluster for SimulatedCluster {
         let operator = self.operator.clone();
         self.run_on_node(node, async move {
             Ok(operator.publish_template(&mesh, &name, &text).await?)
+        })
+        .await
+    }
+
+    async fn publish_client_profile(&self, publication: &ProfilePublication) -> Result<()> {
+        let ProfilePublication {
+            node,
+            name,
+            profile,
+        } = publication.clone();
+        let mesh = self.get_mesh(node)?;
+        let operator = self.operator.clone();
+        self.run_on_node(node, async move {
+            Ok(operator
+                .edit_client_profile(&mesh, &name, Some(&profile.encode()))
+                .await?)
         })
         .await
     }

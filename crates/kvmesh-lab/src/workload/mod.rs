@@ -1,5 +1,6 @@
 //! Workload files: what residents and machines do. See `docs/testing.md` for the format.
 
+mod clients;
 mod parser;
 #[cfg(test)]
 mod tests;
@@ -8,8 +9,10 @@ mod text;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use kvmesh_clients::Recording;
 use serde::{Deserialize, Serialize};
 
+pub use clients::ProfilePublication;
 pub use kvmesh_sim::Topology;
 pub use parser::parse_workload;
 pub use text::generate_text;
@@ -73,6 +76,7 @@ pub struct WorkloadEvent {
 #[derive(Clone, Debug)]
 pub enum EventKind {
     Publish(Publication),
+    PublishClient(ProfilePublication),
     Prompt(PromptEvent),
     Fault(Fault),
 }
@@ -95,6 +99,8 @@ pub struct PromptEvent {
     pub is_marked: bool,
     /// The template whose latest publication has the text of the instructions.
     pub template_name: Option<String>,
+    /// The system text and tools that follow the instructions.
+    pub client: Option<Arc<Recording>>,
     pub user_text: String,
     pub max_tokens: usize,
     pub conversation: Option<String>,

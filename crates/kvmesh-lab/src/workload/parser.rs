@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use kvmesh_clients::Recording;
 use kvmesh_engine::stand_in::CONTEXT_TOKENS;
 use serde::Deserialize;
 
+use super::clients::{ClientRecord, ProfileRecord};
 use super::text::{TOKEN_BYTES, generate_text};
 use super::{
     EventKind, Fault, FaultAction, LinkFault, PromptEvent, Publication, Scenario, Topology,
@@ -23,6 +25,7 @@ enum Record {
     Scenario(Scenario),
     Text(TextRecord),
     Publish(PublishRecord),
+    PublishClient(ProfileRecord),
     Prompt(PromptRecord),
     Fault(FaultRecord),
 }
@@ -53,6 +56,7 @@ struct PromptRecord {
     instructions: Vec<String>,
     #[serde(default)]
     private_tokens: usize,
+    client: Option<ClientRecord>,
     user_tokens: usize,
     max_tokens: usize,
     conversation: Option<String>,
@@ -99,6 +103,7 @@ struct Parser {
     published_texts: BTreeMap<String, Arc<str>>,
     /// Thousands of prompts share one allocation per distinct system message.
     interned_texts: BTreeSet<Arc<str>>,
+    client_requests: BTreeMap<ClientRecord, Arc<Recording>>,
     stopped_nodes: BTreeSet<usize>,
 }
 
@@ -125,6 +130,7 @@ impl Parser {
             },
             published_texts: BTreeMap::new(),
             interned_texts: BTreeSet::new(),
+            client_requests: BTreeMap::new(),
             stopped_nodes: BTreeSet::new(),
         })
     }
@@ -134,6 +140,14 @@ impl Parser {
             Record::Scenario(_) => bail!("only the first record may have type `scenario`"),
             Record::Text(record) => return self.add_text(record),
             Record::Publish(record) => (record.at_s, self.resolve_publication(record)?),
+            Record::PublishClient(record) => {
+                self.check_publisher(record.node)?;
+                let at_s = record.at_s;
+                (
+                    at_s,
+                    EventKind::PublishClient(record.resolve_texts(|id| self.get_text(id))?),
+                )
+            }
             Record::Prompt(record) => (record.at_s, self.resolve_prompt(line, record)?),
             Record::Fault(record) => (record.at_s, self.resolve_fault(record)?),
         };
@@ -173,11 +187,7 @@ impl Parser {
 
     fn resolve_publication(&mut self, record: PublishRecord) -> Result<EventKind> {
         let PublishRecord { node, name, .. } = record;
-        self.check_node(node)?;
-        ensure!(
-            !self.stopped_nodes.contains(&node),
-            "cannot publish through stopped node {node}"
-        );
+        self.check_publisher(node)?;
         let text: Arc<str> = self.concatenate_texts(&record.instructions)?.into();
         ensure!(!text.is_empty(), "the `instructions` of `{name}` are empty");
         self.published_texts.insert(name.clone(), text.clone());
@@ -198,6 +208,14 @@ impl Parser {
             .find(|(_, text)| ***text == system_text)
             .map(|(name, _)| name.clone());
         system_text += &self.generate_text(&format!("private:{node}"), record.private_tokens);
+        ensure!(
+            record.client.is_none() || (template_name.is_some() && record.private_tokens == 0),
+            "`client` needs the `instructions` of a published template, and no `private_tokens`"
+        );
+        let client = record
+            .client
+            .map(|client| self.resolve_client(client))
+            .transpose()?;
         let token_count = system_text.len() / TOKEN_BYTES + record.user_tokens + record.max_tokens;
         check_range(
             "the token count of prompt and answer",
@@ -211,11 +229,21 @@ impl Parser {
             instruction_bytes,
             is_marked: instruction_bytes > 0 && template_name.is_none(),
             template_name,
+            client,
             user_text: self.generate_text(&format!("user:{line}"), record.user_tokens),
             max_tokens: record.max_tokens,
             conversation: record.conversation,
             tag: record.tag,
         }))
+    }
+
+    fn resolve_client(&mut self, record: ClientRecord) -> Result<Arc<Recording>> {
+        if !self.client_requests.contains_key(&record) {
+            let request = record.resolve_texts(|id| self.get_text(id))?;
+            self.client_requests
+                .insert(record.clone(), Arc::new(request));
+        }
+        Ok(self.client_requests[&record].clone())
     }
 
     fn resolve_fault(&mut self, mut record: FaultRecord) -> Result<EventKind> {
@@ -277,6 +305,15 @@ impl Parser {
             }
         }
         Ok(EventKind::Fault(Fault { action, nodes }))
+    }
+
+    fn check_publisher(&self, node: usize) -> Result<()> {
+        self.check_node(node)?;
+        ensure!(
+            !self.stopped_nodes.contains(&node),
+            "cannot publish through stopped node {node}"
+        );
+        Ok(())
     }
 
     fn check_node(&self, node: usize) -> Result<()> {

@@ -271,3 +271,24 @@ fn prompts_select_confirmed_templates_and_are_compared_with_the_stated_version()
     // Before the edit, during it, after it, with the replaced text, cut off, and reconnected.
     assert_eq!(versions, [Some(1), None, Some(2), None, Some(1), Some(2)]);
 }
+
+#[test]
+fn households_compute_only_what_their_client_profile_lacks() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cli/households.jsonl");
+    assert_exit_code(
+        &replay_workload("simulate", Path::new(path), "default", directory.path()),
+        0,
+    );
+    let rows = read_text(directory.path(), "prompts.jsonl");
+    let expected = [(Some("voice"), 35), (Some("voice"), 170), (None, 145)];
+    assert_eq!(rows.lines().count(), expected.len());
+    for (row, (profile, max_token_count)) in rows.lines().zip(expected) {
+        let row: Value = serde_json::from_str(row).unwrap();
+        assert_eq!(row["client_profile"].as_str(), profile);
+        assert!(
+            row["computed_tokens"].as_u64().unwrap() <= max_token_count,
+            "{row}"
+        );
+    }
+}

@@ -155,7 +155,7 @@ impl Operator {
         let nonce = u128::from(count).to_le_bytes();
         let edit = sign_profile(self.key_pair(), &register, name, text, 1000 * count, nonce);
         let change = edit.map_err(ChangeError::create_refusal)?.change;
-        self.submit_change(target, &change, None).await.map(drop)
+        self.submit_site_change(target, &change).await
     }
 
     /// Signs the successor of the template `name` in `snapshot`. It outranks the concurrent edits

@@ -22,6 +22,18 @@ pub async fn publish_template(
     )
 }
 
+/// Like [`publish_template`], for the encoded client profile `text`.
+pub async fn publish_client_profile(
+    url: &str,
+    operator: &Operator,
+    name: &str,
+    text: String,
+) -> anyhow::Result<()> {
+    let (client, operator, name) = (Client::new(url, None), operator.clone(), name.to_owned());
+    let publish = move || block_on(operator.edit_client_profile(&client, &name, Some(&text)));
+    Ok(spawn_blocking(publish).await??)
+}
+
 /// Submits `change` through the box at `url`. Resolves when it is confirmed, and the quorum set is
 /// up to date.
 pub async fn apply_change(

@@ -125,3 +125,17 @@ fn only_a_recent_start_excuses_a_wait_for_the_template() {
         fixture.assert_violations(expected);
     }
 }
+
+#[test]
+fn fetching_a_client_profile_is_reported() {
+    let template_token_count = MARKED_TEXT.split_whitespace().count() + 1;
+    for (extra_count, expected) in [(0, &[][..]), (1, &[Privacy])] {
+        let mut fixture = create_fixture(41.0, Some(1));
+        let prompt = &mut fixture.evidence.prompts[0];
+        prompt.template.client_profile = Some("voice".into());
+        if let PromptOutcome::Answered { sources, .. } = &mut prompt.outcome {
+            sources.fetched_tokens = template_token_count + extra_count;
+        }
+        fixture.assert_violations(expected);
+    }
+}
