@@ -6,7 +6,7 @@ and [the slow relay](P43-late-catalogs-in-saved-cases.md). This one covers a res
 **Fixed.** After 30 s of reads, a prompt stopped the verification, so a default cache missed the 60 s after a power cut. A prompt now stops it only after 60 s.
 The cost is that prompts share the CPU with it for that long. Their reads still go first. Test: `full_default_cache_is_advertised_within_60_s_of_a_power_cut_during_a_prompt`.
 
-**Open.** The promise is 60 s after a power cut, and two situations miss it.
+**Before stale summaries.** The promise is 60 s after a power cut, and two situations missed it.
 
 - **A slow card or a larger cache.** A restarted box must serve a block intact or not advertise it, and only reading a block shows that it is intact. So no design can advertise 1 GB in 60 s below 17 MB/s.
   Test: `known_issue_full_default_cache_on_a_slow_card_is_advertised_within_60_s_of_a_power_cut`. It replaces a test of 30 s after a restart, which is not promised.
@@ -18,3 +18,20 @@ The fuzzer applies 30 s to old blocks after a restart of only some boxes, which 
 **Failed attempt.** Without the batch at 40 s, the 600 boxes took 103 s. Deltas into a filter that is sized in advance were rejected on paper: a key costs about four times as many bytes in a delta as in a snapshot.
 
 Fuzz seed 121921 shows the same after one restart: on a card with 198 ms per operation and 21 % read errors, an old block arrived after 42.6 s.
+
+## Stale summaries
+
+A neighbor used to replace a restarted box's summary, of which nearly every entry was still right, by one of the few blocks that the box had verified in 3 s.
+
+- An update now says whether it is partial. The neighbor keeps the last complete summary beside it, until the next complete one. Such entries are stale ones: the restarted box does not repeat them, and a damaged block is a miss.
+- A box saves its catalog every five minutes, if it has changed, so the same holds after a power cut. That takes at most 35 MB of writes a day.
+- The file also lists the box's own blocks that are ten minutes old. The others are verified first, because a neighbor's file may lack them.
+- A neighbor states the version of its stale summary. If that covers the old blocks, it gets no batch of them, and the complete summary within a second per member. That removes the snapshots that congested the mesh.
+
+The checker counts a stale summary as part of the catalog, and still rejects any sent summary with a damaged block.
+`power-cut` (seed 1) with caches of 600 MB has no violation, and 7.3 % control airtime in its worst five minutes.
+
+**Open, at a physical limit.** A neighbor without a stale summary waits for the verification. In `faults-default-cache`, 30 wiped boxes start beside 70 restarted ones whose cards need 30 s for 600 MB.
+Seed 1 had 40 `catalog_delay` violations. The ten that the report lists were 0.3 to 4.7 s late, and all concerned old blocks. The two known-issue tests cut the power in the instant of their saves, and so show this case.
+
+**Rejected.** A box could send its saved summary to such a neighbor, or point it to a third box that has one. Either announces blocks that it has not verified.

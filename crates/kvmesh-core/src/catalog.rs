@@ -27,6 +27,13 @@ pub struct SummaryVersion {
 pub struct SummaryUpdate {
     pub version: SummaryVersion,
     pub content: UpdateContent,
+    /// The sender has restarted, and has yet to verify some of its blocks. An update ends its message,
+    /// so the usual `false` takes no byte.
+    #[serde(
+        skip_serializing_if = "std::ops::Not::not",
+        deserialize_with = "crate::codec::deserialize_trailing_field"
+    )]
+    pub is_partial: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,10 +51,13 @@ pub enum UpdateContent {
 /// The summary of this box's shared blocks. Changes take effect at [`Self::publish`].
 pub struct LocalSummary {
     summary_count: usize,
-    keys: BTreeSet<BlockKey>,
+    /// With the sequence number of the first version that has each.
+    keys: BTreeMap<BlockKey, u64>,
     filter: CountingFilter,
     published: BloomFilter,
     version: SummaryVersion,
+    /// The sequence number of the first version that is not partial.
+    complete_sequence: u64,
     /// The indexes that each of the latest versions changed, oldest first.
     history: VecDeque<Vec<u32>>,
 }
@@ -58,13 +68,14 @@ impl LocalSummary {
         let filter = CountingFilter::new(0);
         Self {
             summary_count,
-            keys: BTreeSet::new(),
+            keys: BTreeMap::new(),
             published: filter.bits().clone(),
             filter,
             version: SummaryVersion {
                 incarnation,
                 sequence: 0,
             },
+            complete_sequence: 0,
             history: VecDeque::new(),
         }
     }
@@ -73,10 +84,31 @@ impl LocalSummary {
         self.version
     }
 
+    pub fn is_partial(&self) -> bool {
+        self.version.sequence < self.complete_sequence
+    }
+
+    /// Sets whether the next version is partial. Call this with `true` only before any update is sent.
+    pub fn set_partial(&mut self, is_partial: bool) {
+        self.complete_sequence = match is_partial {
+            true => u64::MAX,
+            false => self.complete_sequence.min(self.version.sequence + 1),
+        };
+    }
+
+    /// The present keys that every version from `sequence` on has had.
+    pub fn list_keys_of_version(&self, sequence: u64) -> BTreeSet<KeyHash> {
+        (self.keys.iter())
+            .filter(|(_, first_sequence)| **first_sequence <= sequence)
+            .map(|(key, _)| key.to_key_hash())
+            .collect()
+    }
+
     /// Returns whether the set of keys changed. Private blocks are ignored.
     pub fn insert(&mut self, id: &BlockId) -> bool {
-        let is_new = id.scope == Scope::Shared && self.keys.insert(id.key);
+        let is_new = id.scope == Scope::Shared && !self.keys.contains_key(&id.key);
         if is_new {
+            self.keys.insert(id.key, self.version.sequence + 1);
             self.filter.insert(id.key.to_key_hash());
         }
         is_new
@@ -84,18 +116,19 @@ impl LocalSummary {
 
     /// Returns whether the set of keys changed.
     pub fn remove(&mut self, key: &BlockKey) -> bool {
-        let was_present = self.keys.remove(key);
+        let was_present = self.keys.remove(key).is_some();
         if was_present {
             self.filter.remove(key.to_key_hash());
         }
         was_present
     }
 
-    /// Starts a new version if any bit differs from the last one, and returns whether it did.
+    /// Starts a new version if it differs from the last one, and returns whether it did.
     pub fn publish(&mut self) -> bool {
         self.resize_filter();
+        let is_completion = self.complete_sequence == self.version.sequence + 1;
         match self.published.list_differences(self.filter.bits()) {
-            Some(indexes) if indexes.is_empty() => return false,
+            Some(indexes) if indexes.is_empty() && !is_completion => return false,
             Some(indexes) => self.history.push_back(indexes),
             None => self.history.clear(),
         }
@@ -118,6 +151,7 @@ impl LocalSummary {
             content: held_version
                 .and_then(|base| self.create_delta(base))
                 .unwrap_or_else(|| UpdateContent::Snapshot(self.published.clone())),
+            is_partial: self.is_partial(),
         })
     }
 
@@ -156,7 +190,7 @@ impl LocalSummary {
             return;
         }
         self.filter = CountingFilter::new(required_bytes * 4 / 3);
-        for key in &self.keys {
+        for key in self.keys.keys() {
             self.filter.insert(key.to_key_hash());
         }
     }
@@ -172,10 +206,20 @@ pub enum UpdateError {
     OutOfRange,
 }
 
+#[derive(Clone)]
+struct HeldSummary {
+    version: SummaryVersion,
+    filter: BloomFilter,
+    is_partial: bool,
+}
+
 /// The summaries that this box holds of its neighbors.
 #[derive(Default)]
 pub struct Catalog {
-    summaries: BTreeMap<NodeId, (SummaryVersion, BloomFilter)>,
+    summaries: BTreeMap<NodeId, HeldSummary>,
+    /// A neighbor's last complete summary from before a restart, until it sends another complete one.
+    /// Its entries are stale, and cause a miss if the neighbor finds the block damaged.
+    stale_summaries: BTreeMap<NodeId, HeldSummary>,
     change_count: u64,
 }
 
@@ -187,8 +231,8 @@ impl Catalog {
         update: SummaryUpdate,
     ) -> Result<&BloomFilter, UpdateError> {
         let held = (self.summaries.get(&neighbor))
-            .filter(|(version, _)| version.incarnation == update.version.incarnation);
-        if held.is_some_and(|(version, _)| version.sequence >= update.version.sequence) {
+            .filter(|held| held.version.incarnation == update.version.incarnation);
+        if held.is_some_and(|held| held.version.sequence >= update.version.sequence) {
             return Err(UpdateError::Obsolete);
         }
         let filter = match update.content {
@@ -198,39 +242,83 @@ impl Catalog {
                 base_sequence,
                 entries,
             } => {
-                let base = held.filter(|(version, _)| version.sequence >= base_sequence);
-                apply_delta(base.ok_or(UpdateError::Gap)?.1.clone(), &entries)?
+                let base = held.filter(|held| held.version.sequence >= base_sequence);
+                apply_delta(base.ok_or(UpdateError::Gap)?.filter.clone(), &entries)?
             }
         };
         self.change_count += 1;
-        self.summaries.insert(neighbor, (update.version, filter));
-        Ok(&self.summaries[&neighbor].1)
+        let summary = HeldSummary {
+            version: update.version,
+            filter,
+            is_partial: update.is_partial,
+        };
+        let previous = self.summaries.insert(neighbor, summary);
+        if !update.is_partial {
+            self.stale_summaries.remove(&neighbor);
+        } else if let Some(previous) = previous.filter(|previous| !previous.is_partial) {
+            self.stale_summaries.insert(neighbor, previous);
+        }
+        Ok(&self.summaries[&neighbor].filter)
+    }
+
+    /// Adds a summary that this box held before its own restart, unless it has a complete one.
+    pub fn insert_stale_summary(
+        &mut self,
+        neighbor: NodeId,
+        version: SummaryVersion,
+        filter: BloomFilter,
+    ) {
+        if (self.summaries.get(&neighbor)).is_none_or(|held| held.is_partial) {
+            self.change_count += 1;
+            self.stale_summaries.entry(neighbor).or_insert(HeldSummary {
+                version,
+                filter,
+                is_partial: false,
+            });
+        }
     }
 
     pub fn remove(&mut self, neighbor: &NodeId) {
-        self.change_count += u64::from(self.summaries.remove(neighbor).is_some());
+        for summaries in [&mut self.summaries, &mut self.stale_summaries] {
+            self.change_count += u64::from(summaries.remove(neighbor).is_some());
+        }
     }
 
     pub fn get_version(&self, neighbor: &NodeId) -> Option<SummaryVersion> {
-        self.summaries.get(neighbor).map(|(version, _)| *version)
+        self.summaries.get(neighbor).map(|held| held.version)
+    }
+
+    pub fn get_stale_summary(&self, neighbor: &NodeId) -> Option<(SummaryVersion, &BloomFilter)> {
+        (self.stale_summaries.get(neighbor)).map(|held| (held.version, &held.filter))
+    }
+
+    /// The latest complete summary of each neighbor.
+    pub fn list_complete_summaries(&self) -> Vec<(NodeId, SummaryVersion, BloomFilter)> {
+        (self.summaries.iter().chain(&self.stale_summaries))
+            .filter(|(_, held)| !held.is_partial)
+            .map(|(neighbor, held)| (*neighbor, held.version, held.filter.clone()))
+            .collect()
     }
 
     /// The neighbors whose summaries contain `key_hash`, in ID order.
     pub fn find_holders(&self, key_hash: KeyHash) -> Vec<NodeId> {
         let key = FilterKey::from(key_hash);
-        self.summaries
-            .iter()
-            .filter(|(_, (_, filter))| filter.contains(key))
+        let mut holders: Vec<_> = (self.summaries.iter().chain(&self.stale_summaries))
+            .filter(|(_, held)| held.filter.contains(key))
             .map(|(neighbor, _)| *neighbor)
-            .collect()
+            .collect();
+        holders.sort_unstable();
+        holders.dedup();
+        holders
     }
 
     /// Copies the summaries of `neighbors` in their order, which saves many lookups a search each.
     pub fn rank_summaries(&self, neighbors: &[(NodeId, f64)]) -> RankedSummaries {
-        let create_entry = |neighbor: &(NodeId, f64)| {
-            Some((self.summaries.get(&neighbor.0)?.1.clone(), *neighbor))
+        let list_entries = |&(id, rate): &(NodeId, f64)| {
+            let summaries = [self.summaries.get(&id), self.stale_summaries.get(&id)];
+            (summaries.into_iter().flatten()).map(move |held| (held.filter.clone(), (id, rate)))
         };
-        RankedSummaries(neighbors.iter().filter_map(create_entry).collect())
+        RankedSummaries(neighbors.iter().flat_map(list_entries).collect())
     }
 
     /// Increases whenever a summary changes.

@@ -10,6 +10,17 @@ pub struct DecodeError {
     cause: String,
 }
 
+/// For a last field that the encoding may omit.
+pub fn deserialize_trailing_field<
+    'de,
+    D: serde::Deserializer<'de>,
+    T: serde::Deserialize<'de> + Default,
+>(
+    deserializer: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(deserializer).unwrap_or_default())
+}
+
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     // Counting is faster than growing the buffer several times.
     let buffer = Vec::with_capacity(count_encoded_bytes(value));

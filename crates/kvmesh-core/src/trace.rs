@@ -31,6 +31,11 @@ pub enum Event {
         neighbor: NodeId,
         summary: BloomFilter,
     },
+    /// The summary from before a restart of `neighbor` or of this box, which lookups use too.
+    StaleSummaryChanged {
+        neighbor: NodeId,
+        summary: Option<BloomFilter>,
+    },
     /// This box was asked for blocks, or for their holders, whatever it answered.
     LookupReceived {
         requester: NodeId,

@@ -178,7 +178,7 @@ proptest! {
         let mut version = summary.version();
         version.sequence += 1;
         let content = UpdateContent::Delta { base_sequence: 0, entries };
-        if catalog.apply_update(NEIGHBOR, SummaryUpdate { version, content }).is_err() {
+        if catalog.apply_update(NEIGHBOR, SummaryUpdate { version, content, is_partial: false }).is_err() {
             prop_assert_eq!(catalog.get_version(&NEIGHBOR), Some(summary.version()));
             prop_assert!((0..20).all(|token| catalog.find_holders(derive_key_hash(token)) == [NEIGHBOR]));
         }

@@ -18,6 +18,7 @@ fn check_limit(limit: usize, is_accepted: impl Fn(usize) -> bool) {
 fn summary_limit() {
     check_limit(512 << 10, |bytes| {
         let update = SummaryUpdate {
+            is_partial: false,
             version: SummaryVersion {
                 incarnation: [0; 8],
                 sequence: 1,

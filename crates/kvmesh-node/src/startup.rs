@@ -130,6 +130,7 @@ impl NodeState {
                     platform,
                     &mesh,
                     &neighbors,
+                    &store,
                     summary_changes,
                     recovered.clone().cancelled_owned(),
                 );

@@ -29,7 +29,12 @@ impl Trace {
     /// Appends a copy of `event` that shares no memory with the node.
     pub fn copy_event(&mut self, time: Duration, node: usize, event: &Event) {
         let mut event = event.clone();
-        if let Event::SummaryUpdated { neighbor, summary } = &mut event {
+        if let Event::SummaryUpdated { neighbor, summary }
+        | Event::StaleSummaryChanged {
+            neighbor,
+            summary: Some(summary),
+        } = &mut event
+        {
             let recent = self.recent_summaries.entry(*neighbor).or_default();
             let index = recent.iter().position(|other| other == summary);
             if index.is_none() {

@@ -257,6 +257,7 @@ impl Store {
     }
 
     /// Verifies the shared blocks among `keys` before the others that `open` found, in this order.
+    /// Postponed blocks stay behind the rest.
     pub fn prioritize_verification(&self, keys: &[BlockKey]) {
         self.0.verification_queue.prioritize_blocks(keys);
     }

@@ -60,7 +60,7 @@ impl VerificationQueue {
     }
 
     async fn read_next_block(&self, store: &Arc<StoreState>) -> Option<()> {
-        let (scope, key) = self.queue.lock().pop_front()?;
+        let (scope, key, _) = self.queue.lock().pop_front()?;
         if scope == Scope::Private {
             // The last shared blocks need not wait for the private ones.
             self.announce_batch(store);
@@ -79,7 +79,7 @@ impl VerificationQueue {
         self.announce_batch(store);
         sleep(SECOND_BATCH_DELAY - FIRST_BATCH_DELAY).await;
         let max_interval = match self.queue.lock().get(MAX_SMALL_REMAINDER_COUNT) {
-            Some((Scope::Shared, _)) => MAX_BATCH_INTERVAL,
+            Some((Scope::Shared, ..)) => MAX_BATCH_INTERVAL,
             _ => SMALL_BATCH_INTERVAL,
         };
         loop {

@@ -8,10 +8,10 @@ use kvmesh_net::transport::MAX_DATAGRAM_BYTES;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 pub const MAX_UPDATE_BYTES: usize = MAX_FILTER_BYTES + 64;
 /// Leaves room in a datagram for the other fields of a [`Request`] at their largest.
-pub const MAX_PART_BYTES: usize = MAX_DATAGRAM_BYTES - 56;
+pub const MAX_PART_BYTES: usize = MAX_DATAGRAM_BYTES - 75;
 
 /// Identifies a request, so that a retransmission is recognized.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,12 +28,46 @@ impl RequestId {
     }
 }
 
+/// The versions that the sender holds of the receiver's summary. The usual cases take one tag byte.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum HeldVersions {
+    None,
+    Current(SummaryVersion),
+    WithStale {
+        current: Option<SummaryVersion>,
+        stale: SummaryVersion,
+    },
+}
+
+impl HeldVersions {
+    pub fn new(current: Option<SummaryVersion>, stale: Option<SummaryVersion>) -> Self {
+        match stale {
+            Some(stale) => Self::WithStale { current, stale },
+            None => current.map_or(Self::None, Self::Current),
+        }
+    }
+
+    pub fn current(self) -> Option<SummaryVersion> {
+        match self {
+            Self::None => None,
+            Self::Current(current) => Some(current),
+            Self::WithStale { current, .. } => current,
+        }
+    }
+
+    pub fn stale(self) -> Option<SummaryVersion> {
+        match self {
+            Self::WithStale { stale, .. } => Some(stale),
+            Self::None | Self::Current(_) => None,
+        }
+    }
+}
+
 /// One part of a request. Each part but the last is answered with an empty payload.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
     pub id: RequestId,
-    /// The version that the sender holds of the receiver's summary.
-    pub held_version: Option<SummaryVersion>,
+    pub held_versions: HeldVersions,
     /// The bytes from `offset` of the encoded `Option<SummaryUpdate>` for the sender's summary.
     pub update_part: Bytes,
     pub offset: u32,
@@ -48,7 +82,7 @@ impl Request {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Response {
-    pub held_version: Option<SummaryVersion>,
+    pub held_versions: HeldVersions,
     /// Included only if it fits the datagram.
     pub update: Option<SummaryUpdate>,
 }
@@ -64,15 +98,16 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
 #[test]
 fn largest_request_fits_a_datagram() {
     let incarnation = [0; 8];
+    let version = Some(SummaryVersion {
+        incarnation,
+        sequence: u64::MAX,
+    });
     let request = Request {
         id: RequestId {
             incarnation,
             number: u64::MAX,
         },
-        held_version: Some(SummaryVersion {
-            incarnation,
-            sequence: u64::MAX,
-        }),
+        held_versions: HeldVersions::new(version, version),
         update_part: vec![0; MAX_PART_BYTES].into(),
         offset: u32::MAX,
         is_last: true,

@@ -3,6 +3,7 @@
 mod exchange;
 mod messages;
 mod state;
+mod storage;
 mod task;
 
 use std::sync::Arc;
@@ -30,9 +31,9 @@ pub struct Summaries {
 impl Summaries {
     /// Advertises the shared blocks of `store`.
     pub fn start(platform: &Platform, mesh: &Mesh, neighbors: &Neighbors, store: &Store) -> Self {
-        let (changes, store) = (store.subscribe(), store.clone());
-        let recovery = async move { store.wait_until_verified().await };
-        Self::start_with_changes(platform, mesh, neighbors, changes, recovery)
+        let (changes, shared) = (store.subscribe(), store.clone());
+        let recovery = async move { shared.wait_until_verified().await };
+        Self::start_with_changes(platform, mesh, neighbors, store, changes, recovery)
     }
 
     /// Advertises the shared blocks of `changes`, which has those of earlier runs when `recovery` resolves.
@@ -40,14 +41,19 @@ impl Summaries {
         platform: &Platform,
         mesh: &Mesh,
         neighbors: &Neighbors,
+        store: &Store,
         changes: mpsc::UnboundedReceiver<StoreChange>,
         recovery: impl Future<Output = ()> + Send + 'static,
     ) -> Self {
-        let state = Arc::new(Mutex::new(SyncState::new(
+        let mut state = SyncState::new(
             platform.fork_rng().random(),
             neighbors.get_max_neighbor_count(),
             platform.observer.clone(),
-        )));
+        );
+        state.local.set_partial(true);
+        (neighbors.get_neighbors().iter()).for_each(|neighbor| state.add_neighbor(neighbor.id));
+        let state = Arc::new(Mutex::new(state));
+        platform.spawn(storage::run_storage(state.clone(), store.clone()));
         let task = task::SyncTask::new(platform, mesh, neighbors, state.clone());
         let stop_token = CancellationToken::new();
         let run = stop_token

@@ -8,19 +8,24 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kvmesh_core::catalog::{Catalog, Incarnation, LocalSummary, SummaryUpdate, SummaryVersion};
+use kvmesh_core::filter::BloomFilter;
 use kvmesh_core::identity::NodeId;
+use kvmesh_core::key::BlockId;
 use kvmesh_core::trace::Event;
 use kvmesh_net::transport::MAX_DATAGRAM_BYTES;
 use kvmesh_platform::Observer;
 
 use super::messages::{
-    MAX_PART_BYTES, MAX_UPDATE_BYTES, Request, RequestId, Response, decode, encode,
+    HeldVersions, MAX_PART_BYTES, MAX_UPDATE_BYTES, Request, RequestId, Response, decode, encode,
 };
+use super::storage::SettledSummary;
 
 #[derive(Default)]
 struct NeighborState {
     /// The version of the local summary that the neighbor holds or is certain to obtain.
     delivered_version: Option<SummaryVersion>,
+    /// The version of the stale summary that the neighbor holds of this box.
+    stale_version: Option<SummaryVersion>,
     /// A request has had no response, so the neighbor may wrongly count an update as delivered.
     has_unanswered_request: bool,
     last_answered_id: Option<RequestId>,
@@ -54,6 +59,10 @@ pub struct SyncState {
     pub local: LocalSummary,
     pub catalog: Catalog,
     neighbors: BTreeMap<NodeId, NeighborState>,
+    /// From the previous process, until its blocks are due at all neighbors.
+    settled_summary: Option<SettledSummary>,
+    /// The sequence number of the first version that has all keys outside of `settled_summary`.
+    urgent_sequence: u64,
     request_count: u64,
     observer: Arc<dyn Observer>,
 }
@@ -68,8 +77,72 @@ impl SyncState {
             local: LocalSummary::new(incarnation, summary_count),
             catalog: Catalog::default(),
             neighbors: BTreeMap::new(),
+            settled_summary: None,
+            urgent_sequence: 0,
             request_count: 0,
             observer,
+        }
+    }
+
+    /// Call this after the saved neighbors were added.
+    pub fn restore_catalog(
+        &mut self,
+        summaries: Vec<(NodeId, SummaryVersion, BloomFilter)>,
+        settled_summary: Option<SettledSummary>,
+    ) {
+        for (id, version, filter) in summaries {
+            if self.neighbors.contains_key(&id) {
+                let stale_version = self.get_stale_version(&id);
+                self.catalog.insert_stale_summary(id, version, filter);
+                self.report_stale_summary(id, stale_version);
+            }
+        }
+        self.settled_summary = settled_summary.filter(|_| self.local.is_partial());
+    }
+
+    /// Returns whether the set of keys changed.
+    pub fn insert_block(&mut self, id: &BlockId) -> bool {
+        let is_new = self.local.insert(id);
+        let is_settled = (self.settled_summary.as_ref())
+            .is_some_and(|settled| settled.key_hashes.contains(&id.key.to_key_hash()));
+        if is_new && !is_settled {
+            self.urgent_sequence = self.local.version().sequence + 1;
+        }
+        is_new
+    }
+
+    /// Makes the current version due at the neighbors whose stale summaries have covered for it.
+    pub fn end_deferral(&mut self) {
+        self.settled_summary = None;
+    }
+
+    /// Whether `neighbor` has all keys of the local summary, some of them in its stale one. After a
+    /// power cut, the snapshots of all boxes would otherwise congest the mesh.
+    fn is_update_deferred(&self, neighbor: &NeighborState) -> bool {
+        let is_at_least = |version: Option<SummaryVersion>, other: SummaryVersion| {
+            version.is_some_and(|version| {
+                version.incarnation == other.incarnation && version.sequence >= other.sequence
+            })
+        };
+        let urgent_version = SummaryVersion {
+            sequence: self.urgent_sequence,
+            ..self.local.version()
+        };
+        is_at_least(neighbor.delivered_version, urgent_version)
+            && (self.settled_summary.as_ref())
+                .is_some_and(|settled| is_at_least(neighbor.stale_version, settled.version))
+    }
+
+    fn get_stale_version(&self, id: &NodeId) -> Option<SummaryVersion> {
+        (self.catalog.get_stale_summary(id)).map(|(version, _)| version)
+    }
+
+    /// Records an event if the stale summary of `neighbor` no longer has `previous_version`.
+    fn report_stale_summary(&self, neighbor: NodeId, previous_version: Option<SummaryVersion>) {
+        let (version, summary) = self.catalog.get_stale_summary(&neighbor).unzip();
+        if version != previous_version {
+            let summary = summary.cloned();
+            (self.observer).record_event(Event::StaleSummaryChanged { neighbor, summary });
         }
     }
 
@@ -89,7 +162,8 @@ impl SyncState {
     pub fn needs_exchange(&self, id: &NodeId) -> bool {
         self.neighbors.get(id).is_some_and(|neighbor| {
             neighbor.has_unanswered_request
-                || neighbor.delivered_version != Some(self.local.version())
+                || (neighbor.delivered_version != Some(self.local.version())
+                    && !self.is_update_deferred(neighbor))
         })
     }
 
@@ -102,7 +176,7 @@ impl SyncState {
 
     /// Returns the parts of a request, or `None` if `id` needs no exchange.
     pub fn create_request(&mut self, id: &NodeId) -> Option<Vec<Request>> {
-        let needs_exchange = self.needs_exchange(id);
+        let (needs_exchange, stale_version) = (self.needs_exchange(id), self.get_stale_version(id));
         let neighbor = self.neighbors.get_mut(id).filter(|_| needs_exchange)?;
         neighbor.has_unanswered_request = true;
         self.request_count += 1;
@@ -116,7 +190,7 @@ impl SyncState {
                     incarnation: self.local.version().incarnation,
                     number: self.request_count,
                 },
-                held_version: self.catalog.get_version(id),
+                held_versions: HeldVersions::new(self.catalog.get_version(id), stale_version),
                 update_part: update.slice(offset..end),
                 offset: offset as u32,
                 is_last: end == update.len(),
@@ -144,10 +218,12 @@ impl SyncState {
             return Some(Vec::new());
         }
         self.apply_update(id, update);
+        let stale_version = self.get_stale_version(&id);
         let neighbor = self.neighbors.get_mut(&id)?;
+        neighbor.stale_version = request.held_versions.stale();
         let mut response = Response {
-            held_version: self.catalog.get_version(&id),
-            update: self.local.create_update(request.held_version),
+            held_versions: HeldVersions::new(self.catalog.get_version(&id), stale_version),
+            update: self.local.create_update(request.held_versions.current()),
         };
         let is_new = request.id.is_later_than(neighbor.last_answered_id);
         if is_new {
@@ -155,13 +231,13 @@ impl SyncState {
         }
         if encode(&response).len() > MAX_DATAGRAM_BYTES {
             response.update = None;
-            neighbor.delivered_version = request.held_version;
+            neighbor.delivered_version = request.held_versions.current();
         } else if is_new {
             neighbor.delivered_version = Some(self.local.version());
         } else if response.update.is_some() {
             // The requester may have accepted an earlier response, and discard this one. Or
             // responses are being lost, and then a request of this box arrives sooner.
-            neighbor.delivered_version = request.held_version;
+            neighbor.delivered_version = request.held_versions.current();
         }
         Some(encode(&response))
     }
@@ -169,20 +245,29 @@ impl SyncState {
     pub fn handle_response(&mut self, id: NodeId, response: Response) {
         self.apply_update(id, response.update);
         if let Some(neighbor) = self.neighbors.get_mut(&id) {
-            neighbor.delivered_version = response.held_version;
+            neighbor.delivered_version = response.held_versions.current();
+            neighbor.stale_version = response.held_versions.stale();
             neighbor.has_unanswered_request = false;
         }
     }
 
     /// A rejected update needs no handling: the sender learns the version held and sends another.
     fn apply_update(&mut self, neighbor: NodeId, update: Option<SummaryUpdate>) {
+        let stale_version = self.get_stale_version(&neighbor);
         if let Some(update) = update
             && self.neighbors.contains_key(&neighbor)
             && let Ok(summary) = self.catalog.apply_update(neighbor, update)
         {
             let summary = summary.clone();
-            self.observer
-                .record_event(Event::SummaryUpdated { neighbor, summary });
+            // In this order, a block that the catalog keeps is in the trace's copy throughout.
+            let has_stale_summary = self.get_stale_version(&neighbor).is_some();
+            if has_stale_summary {
+                self.report_stale_summary(neighbor, stale_version);
+            }
+            (self.observer).record_event(Event::SummaryUpdated { neighbor, summary });
+            if !has_stale_summary {
+                self.report_stale_summary(neighbor, stale_version);
+            }
         }
     }
 }

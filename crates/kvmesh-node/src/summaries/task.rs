@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::OptionFuture;
 use kvmesh_control::backoff::Backoff;
 use kvmesh_core::catalog::Incarnation;
@@ -46,6 +47,9 @@ const MAX_FIRST_EXCHANGE_JITTER: Duration = Duration::from_secs(6);
 const START_DEADLINE: Duration = Duration::from_secs(11);
 /// How long the first version waits for the store to verify its blocks.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// Spreads the complete summaries after a power cut, for the neighbors that hold a stale one.
+const DEFERRAL_JITTER_PER_MEMBER: Duration = Duration::from_secs(1);
+const MAX_DEFERRAL_JITTER: Duration = Duration::from_secs(600);
 /// A neighbor that pings has an update, and sends it when the pong arrives. If it does not within
 /// this time, this box asks for it.
 const PING_FOLLOW_UP_DELAY: Duration = Duration::from_secs(1);
@@ -107,6 +111,7 @@ pub struct SyncTask {
     due_ids: VecDeque<NodeId>,
     publication_time: Option<Instant>,
     earliest_publication_time: Instant,
+    deferral_end_time: Option<Instant>,
     requester: Requester,
     neighbor_changes: mpsc::UnboundedReceiver<NeighborChange>,
     datagrams: mpsc::Receiver<Datagram>,
@@ -133,6 +138,7 @@ impl SyncTask {
             due_ids: VecDeque::new(),
             publication_time: None,
             earliest_publication_time: Instant::now(),
+            deferral_end_time: None,
             requester: Requester::new(mesh.clone(), neighbors.clone()),
             neighbor_changes: neighbors.subscribe(),
             datagrams: mesh.transport().receive_datagrams(Service::Summaries),
@@ -151,9 +157,14 @@ impl SyncTask {
             let schedule = self.schedules.entry(neighbor.id).or_default();
             schedule.confirmation_time = Some(Instant::now() + delay);
         }
-        let _ = timeout(VERIFICATION_TIMEOUT, recovery).await;
+        let mut recovery = std::pin::pin!(recovery.fuse());
+        let is_verified = timeout(VERIFICATION_TIMEOUT, &mut recovery).await.is_ok();
         while let Ok(change) = store_changes.try_recv() {
             self.handle_store_change(change);
+        }
+        if is_verified {
+            self.state.lock().local.set_partial(false);
+            self.state.lock().end_deferral();
         }
         self.publication_time = None;
         self.state.lock().local.publish();
@@ -176,11 +187,15 @@ impl SyncTask {
                     ]
                 })
                 .flatten();
-            let deadline = due_times.chain(self.publication_time).min();
+            let deadline = (due_times
+                .chain(self.publication_time)
+                .chain(self.deferral_end_time))
+            .min();
             tokio::select! {
                 biased;
                 Some(change) = self.neighbor_changes.recv() => self.handle_neighbor_change(change),
                 Some(change) = store_changes.recv() => self.handle_store_change(change),
+                () = &mut recovery => self.finish_recovery(),
                 Ok(()) = resumptions.changed() => self.handle_resumption(),
                 Some(result) = self.results.recv() => self.finish_exchange(result),
                 () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {
@@ -241,23 +256,39 @@ impl SyncTask {
         advance_deadline(&mut schedule.follow_up_time, Instant::now() + delay);
     }
 
+    fn finish_recovery(&mut self) {
+        self.state.lock().local.set_partial(false);
+        self.schedule_publication(ADDITION_DEBOUNCE);
+        let jitter = (DEFERRAL_JITTER_PER_MEMBER * self.mesh.get_members().len() as u32)
+            .min(MAX_DEFERRAL_JITTER);
+        self.deferral_end_time = Some(Instant::now() + jitter.mul_f64(self.rng.random()));
+    }
+
     fn handle_store_change(&mut self, change: StoreChange) {
-        let local = &mut self.state.lock().local;
         let (has_changed, debounce) = match change {
-            StoreChange::Added(id) => (local.insert(&id), ADDITION_DEBOUNCE),
-            StoreChange::Removed(id) => (local.remove(&id.key), REMOVAL_DEBOUNCE),
+            StoreChange::Added(id) => (self.state.lock().insert_block(&id), ADDITION_DEBOUNCE),
+            StoreChange::Removed(id) => (self.state.lock().local.remove(&id.key), REMOVAL_DEBOUNCE),
         };
         if has_changed {
-            let mut time = Instant::now() + debounce;
-            if !URGENT_PUBLICATION_PERIOD.contains(&self.start_time.elapsed()) {
-                time = time.max(self.earliest_publication_time);
-            }
-            advance_deadline(&mut self.publication_time, time);
+            self.schedule_publication(debounce);
         }
+    }
+
+    fn schedule_publication(&mut self, debounce: Duration) {
+        let mut time = Instant::now() + debounce;
+        if !URGENT_PUBLICATION_PERIOD.contains(&self.start_time.elapsed()) {
+            time = time.max(self.earliest_publication_time);
+        }
+        advance_deadline(&mut self.publication_time, time);
     }
 
     fn handle_deadline(&mut self) {
         let now = Instant::now();
+        if take_expired(&mut self.deferral_end_time, now) {
+            self.state.lock().end_deferral();
+            let ids = self.state.lock().list_neighbors();
+            (ids.into_iter()).for_each(|id| self.schedule_exchange(id, PUBLICATION_JITTER));
+        }
         if take_expired(&mut self.publication_time, now) && self.state.lock().local.publish() {
             self.earliest_publication_time = now + PUBLICATION_INTERVAL;
             let ids = self.state.lock().list_neighbors();
@@ -379,7 +410,8 @@ impl SyncTask {
         }
         let incarnation = self.state.lock().local.version().incarnation;
         let is_for_previous_process = self.start_time.elapsed() < MAX_DATAGRAM_DELAY
-            && (request.held_version).is_some_and(|version| version.incarnation != incarnation);
+            && (request.held_versions.current())
+                .is_some_and(|version| version.incarnation != incarnation);
         let may_be_obsolete = is_for_previous_process
             || schedule.has_other_recent_incarnation(request.id.incarnation);
         schedule.last_answer = Some((request.id, request.offset, Instant::now()));

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use kvmesh_core::attestation::Certificate;
+use kvmesh_core::codec::deserialize_trailing_field;
 use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
@@ -13,7 +14,7 @@ use kvmesh_core::template::{TemplateId, TemplateText, TemplateVersion};
 use kvmesh_platform::{Disk, HeaderOrder, StateFile};
 use parking_lot::Mutex;
 use serde::ser::SerializeTuple;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 use tokio::sync::{Notify, mpsc};
 use tokio_util::sync::CancellationToken;
 
@@ -87,12 +88,6 @@ impl Serialize for Entry {
         }
         fields.end()
     }
-}
-
-fn deserialize_trailing_field<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-    deserializer: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(deserializer).unwrap_or_default())
 }
 
 #[derive(Default)]

@@ -1,7 +1,11 @@
 //! The faults under which catalogs were late: lossy paths, congestion and restarts.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::time::Duration;
 
+use kvmesh_core::key::BlockKey;
+use kvmesh_core::trace::Event;
 use kvmesh_sim::{DeliveryFaults, DiskFaults, LinkConfig, LinkFault, run_simulation};
 use tokio::time::sleep;
 
@@ -182,5 +186,80 @@ fn one_way_loss_stays_within_the_packet_budget() {
         assert!(packets_per_s < 250, "too many packets");
         cluster.network.set_packet_filter(|_| true);
         wait_until_current(&cluster).await;
+    });
+}
+
+/// Box 0 has 1,000 blocks, and needs 100 s to verify them after the next start.
+async fn start_cluster_with_a_slow_card() -> (Cluster, Vec<BlockKey>) {
+    let cluster = Cluster::start(LinkConfig::flat(3), 24).await;
+    let keys = cluster.save_blocks(0, 0..1000, None).await;
+    sleep_seconds(1000).await;
+    (cluster, keys)
+}
+
+async fn restart_with_a_slow_card(cluster: &mut Cluster, indexes: Range<usize>) {
+    cluster.start_nodes(indexes).await;
+    cluster.network.get_disk(0).set_faults(DiskFaults {
+        latency: Duration::from_millis(100),
+        ..DiskFaults::default()
+    });
+}
+
+#[test]
+fn catalog_keeps_the_blocks_of_a_restarted_box_until_it_has_verified_them() {
+    run_simulation(async {
+        let (mut cluster, mut keys) = start_cluster_with_a_slow_card().await;
+        let lost_keys = cluster.save_blocks(0, 1000..1010, None).await;
+        wait_until_current(&cluster).await;
+        for key in &lost_keys {
+            cluster.nodes[0].store.remove(key).await;
+        }
+        // The second start interrupts the verification of the first.
+        for token in 2000..2002 {
+            restart_with_a_slow_card(&mut cluster, 0..1).await;
+            sleep_seconds(10).await;
+            assert!(
+                keys[..1000]
+                    .iter()
+                    .all(|key| cluster.is_in_catalog(1, 0, key))
+            );
+            keys.extend(cluster.save_blocks(0, token..token + 1, None).await);
+            wait_until_current(&cluster).await;
+        }
+        cluster.nodes[0].store.wait_until_verified().await;
+        sleep_seconds(PROMISED_DELAY_S).await;
+        assert!(cluster.are_catalogs_current(0..3));
+        assert!(!lost_keys.iter().any(|key| cluster.is_in_catalog(1, 0, key)));
+    });
+}
+
+#[test]
+fn blocks_that_no_neighbor_has_saved_in_its_catalog_are_verified_first_after_a_power_cut() {
+    run_simulation(async {
+        let (mut cluster, _) = start_cluster_with_a_slow_card().await;
+        cluster.save_blocks(0, 1000..1100, None).await;
+        (0..3).for_each(|index| cluster.network.power_off_node(index));
+        restart_with_a_slow_card(&mut cluster, 0..3).await;
+        wait_until_current(&cluster).await;
+    });
+}
+
+#[test]
+fn only_a_neighbor_without_a_stale_summary_gets_the_batches_of_old_blocks() {
+    run_simulation(async {
+        let (mut cluster, keys) = start_cluster_with_a_slow_card().await;
+        cluster.network.power_off_node(2);
+        cluster.network.get_disk(2).delete_files("state/catalog");
+        restart_with_a_slow_card(&mut cluster, 0..3).await;
+        sleep_seconds(15).await;
+        cluster.network.take_events();
+        sleep_seconds(35).await;
+        let receivers: BTreeSet<_> = (cluster.network.take_events().iter())
+            .filter(|traced| matches!(traced.event, Event::SummaryUpdated { .. }))
+            .map(|traced| traced.node)
+            .collect();
+        assert_eq!(receivers, [2].into());
+        let listed_keys = keys.iter().filter(|key| cluster.is_in_catalog(2, 0, key));
+        assert!(listed_keys.count() > 350);
     });
 }
