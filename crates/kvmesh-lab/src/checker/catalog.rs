@@ -26,6 +26,14 @@ const MAX_WAIT_BEFORE_UNLINK_S: f64 = 15.0;
 /// packet seconds after its start.
 const MIN_CONNECTION_S: f64 = 10.0;
 
+/// What a node's lookups search for one neighbor's blocks.
+#[derive(Clone, Copy, Default)]
+struct HeldSummaries<'a> {
+    current: Option<&'a BloomFilter>,
+    /// From before a restart.
+    stale: Option<&'a BloomFilter>,
+}
+
 /// What one node knew of one neighbor.
 #[derive(Default)]
 struct NeighborView<'a> {
@@ -35,15 +43,21 @@ struct NeighborView<'a> {
     /// When the node gave the neighbor's slot to another.
     replacement_times_s: Vec<f64>,
     /// The node's copy of the neighbor's summary from each time on, in order of time.
-    summaries: Vec<(f64, Option<&'a BloomFilter>)>,
+    summaries: Vec<(f64, HeldSummaries<'a>)>,
     /// The elements of `summaries` that may lack a key of their predecessor.
-    shrinking_summaries: Vec<(f64, Option<&'a BloomFilter>)>,
+    shrinking_summaries: Vec<(f64, HeldSummaries<'a>)>,
 }
 
-impl NeighborView<'_> {
+impl<'a> NeighborView<'a> {
+    fn update_summaries(&mut self, time_s: f64, change: impl FnOnce(&mut HeldSummaries<'a>)) {
+        let mut held = self.summaries.last().copied().unwrap_or_default().1;
+        change(&mut held);
+        self.summaries.push((time_s, held));
+    }
+
     fn set_listed(&mut self, time_s: f64, is_listed: bool) {
         if !is_listed && self.listed_periods.is_active() {
-            self.summaries.push((time_s, None));
+            self.summaries.push((time_s, HeldSummaries::default()));
         }
         self.listed_periods.set_active(time_s, is_listed);
     }
@@ -53,10 +67,11 @@ impl NeighborView<'_> {
     }
 
     fn index_shrinking_summaries(&mut self) {
-        let may_lose_key = |pair: &&[(f64, Option<&BloomFilter>)]| {
-            (pair[0].1.zip(pair[1].1)).is_none_or(|(old, new)| {
-                old.byte_count() != new.byte_count() || !old.is_subset_of(new)
-            })
+        let may_lose_key = |pair: &&[(f64, HeldSummaries)]| {
+            pair[0].1.stale.is_some()
+                || (pair[0].1.current.zip(pair[1].1.current)).is_none_or(|(old, new)| {
+                    old.byte_count() != new.byte_count() || !old.is_subset_of(new)
+                })
         };
         let pairs = self.summaries.windows(2).filter(may_lose_key);
         self.shrinking_summaries = pairs.map(|pair| pair[1]).collect();
@@ -75,7 +90,7 @@ impl NeighborView<'_> {
     /// Returns since when the summary has had `key` at the end of `period`, but not a time before
     /// its start. If it lacked `key` then, returns when `key` arrived afterwards.
     fn find_arrival_s(&self, key: FilterKey, period: &Range<f64>) -> Option<f64> {
-        let has_block = |(_, summary): &&(f64, Option<&BloomFilter>)| contains_block(*summary, key);
+        let has_block = |(_, summary): &&(f64, HeldSummaries)| contains_block(*summary, key);
         let (earlier, later) = self
             .summaries
             .split_at(self.count_updates_until(period.end));
@@ -86,8 +101,8 @@ impl NeighborView<'_> {
     }
 }
 
-fn contains_block(summary: Option<&BloomFilter>, key: FilterKey) -> bool {
-    summary.is_some_and(|summary| summary.contains(key))
+fn contains_block(held: HeldSummaries, key: FilterKey) -> bool {
+    (held.current.iter().chain(&held.stale)).any(|summary| summary.contains(key))
 }
 
 /// Returns the views of `node`, by the neighbor's index.
@@ -129,7 +144,13 @@ fn list_views<'a>(run: &Run<'a>, node: usize) -> BTreeMap<usize, NeighborView<'a
             Event::SummaryUpdated { neighbor, summary } => {
                 if let Some(&neighbor) = run.node_indexes.get(neighbor) {
                     let view = views.entry(neighbor).or_default();
-                    view.summaries.push((event.time_s, Some(summary)));
+                    view.update_summaries(event.time_s, |held| held.current = Some(summary));
+                }
+            }
+            Event::StaleSummaryChanged { neighbor, summary } => {
+                if let Some(&neighbor) = run.node_indexes.get(neighbor) {
+                    let view = views.entry(neighbor).or_default();
+                    view.update_summaries(event.time_s, |held| held.stale = summary.as_ref());
                 }
             }
             _ => {}
@@ -198,7 +219,7 @@ fn list_unconfirmed_periods(
             end_s = Some(end_s.map_or(time_s, |end_s| end_s.min(time_s)));
         }
         let summary_s = (peer_view.summaries[peer_view.count_updates_until(stop.end)..].iter())
-            .find(|(_, summary)| summary.is_some())
+            .find(|(_, held)| held.current.is_some())
             .map_or(f64::INFINITY, |(time_s, _)| *time_s);
         Some(stop.end..end_s?.min(summary_s))
     };

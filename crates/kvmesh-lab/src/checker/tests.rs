@@ -1,7 +1,7 @@
 //! Each test injects one violation into the evidence of a correct run, or a fault that excuses one.
 
 use kvmesh_core::digest::Fingerprint;
-use kvmesh_core::filter::CountingFilter;
+use kvmesh_core::filter::{BloomFilter, CountingFilter};
 use kvmesh_core::key::{BlockId, BlockKey, PrivateSalt, derive_shared_chain};
 use kvmesh_core::trace::Event;
 use kvmesh_engine::EngineProfile;
@@ -491,6 +491,30 @@ fn stale_entry_of_a_damaged_block_is_legal_only_after_a_new_save() {
 #[test]
 fn a_late_summary_is_reported() {
     Fixture::with_summary_at(41.0).assert_violations(&[CatalogDelay]);
+}
+
+#[test]
+fn a_stale_summary_counts_only_while_the_catalog_holds_it() {
+    let mut fixture = Fixture::new();
+    let neighbor = fixture.evidence.node_ids[HOLDER];
+    let summary = Some(BloomFilter::from_keys(
+        64,
+        [derive_block(MARKED_TEXT).key.to_key_hash()],
+    ));
+    fixture.add_event(
+        200.0,
+        REQUESTER,
+        Event::StaleSummaryChanged { neighbor, summary },
+    );
+    fixture.add_summary(200.0, &[]);
+    fixture.assert_violations(&[]);
+    let summary = None;
+    fixture.add_event(
+        250.0,
+        REQUESTER,
+        Event::StaleSummaryChanged { neighbor, summary },
+    );
+    fixture.assert_violations(&[CatalogDelay]);
 }
 
 #[test]

@@ -69,6 +69,10 @@ impl Scenario {
         mesh.network.take_counters();
         let restart_time = Instant::now();
         mesh.restart_node(HOLDER).await;
+        // Without a stale summary, box 0 lists only what the holder has verified.
+        mesh.network.power_off_node(0);
+        mesh.network.get_disk(0).delete_files("state/catalog");
+        mesh.start_node_again(0).await;
         Self {
             mesh,
             used_keys,
