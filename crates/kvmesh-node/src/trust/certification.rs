@@ -260,9 +260,13 @@ impl Certifier {
                 break;
             }
             let timeout = if is_probe { Duration::ZERO } else { timeout };
+            // A verifier that prompts keep busy advertises its signature later, and the next may be idle.
+            let is_last =
+                response_count + 1 == ASKED_VERIFIER_COUNT || Some(&verifier) == verifiers.last();
+            let max_wait = if is_last { 2 * timeout } else { timeout };
             // A verifier that is off costs no computation, and so does not count.
             let Some(has_signed) = self
-                .poll_signer(search, verifier, version, own, timeout)
+                .poll_signer(search, verifier, version, own, max_wait)
                 .await
             else {
                 continue;
@@ -278,7 +282,7 @@ impl Certifier {
             }
             // The origin computes a large library over days, and a used template out of turn.
             if let Some(origin) = self.trust.find_missing_origin(version, response_count - 1) {
-                self.poll_signer(search, origin, version, own, timeout)
+                self.poll_signer(search, origin, version, own, 2 * timeout)
                     .await;
                 if let Some(attestation) = self
                     .trust
@@ -298,7 +302,7 @@ impl Certifier {
         Some(())
     }
 
-    /// Exchanges attestations until `signer` has computed the template, which takes about `timeout`.
+    /// Exchanges attestations until `signer` has computed the template, for at most `max_wait`.
     /// Returns whether it has signed, or `None` if it does not respond.
     async fn poll_signer(
         &self,
@@ -306,7 +310,7 @@ impl Certifier {
         signer: NodeId,
         version: TemplateVersion,
         own: Attestation,
-        timeout: Duration,
+        max_wait: Duration,
     ) -> Option<bool> {
         self.wait_for_contact(search, signer, version).await?;
         // A sum of sleeps, so that congestion or a pause of this process prolongs no later sleep.
@@ -321,7 +325,7 @@ impl Certifier {
                 total_wait += interval;
             }
             let is_finished = self.trust.is_attested(version) && !self.needs_announcement(version);
-            if !reply.is_pending || is_finished || total_wait >= 2 * timeout {
+            if !reply.is_pending || is_finished || total_wait >= max_wait {
                 return Some(
                     reply
                         .attestations
@@ -403,7 +407,7 @@ impl Certifier {
             let (signers_changed, started_at) =
                 (self.signers_changed.lock().clone(), Instant::now());
             self.certify_own_templates();
-            let has_withheld_text = self.certify_withheld_published_text();
+            let has_withheld_text = self.certify_withheld_published_texts();
             // Lets the queued publications start.
             tokio::task::yield_now().await;
             let may_retry = has_withheld_text || !self.certifications.list_keys().is_empty();
@@ -536,7 +540,7 @@ impl Certifier {
 
     /// The advertisement of a published text may be lost, or name a signer that this box has blocked.
     /// Returns whether any such text has a withheld block.
-    fn certify_withheld_published_text(self: &Arc<Self>) -> bool {
+    fn certify_withheld_published_texts(self: &Arc<Self>) -> bool {
         let mut texts = self.templates.get_published_texts();
         texts.sort_by_key(|text| text.blocks.len());
         // Of the texts that share a block, the shortest suffices.
@@ -547,10 +551,10 @@ impl Certifier {
         texts.shuffle(&mut *self.env.lock_rng());
         let mut running = self.certifications.list_keys();
         running.retain(|version| self.advertisements.is_published_version(*version));
-        let mut anchors = texts.iter().map(|text| text.get_anchor());
-        if let Some(anchor) =
-            anchors.find(|anchor| running.iter().all(|other| other.anchor != *anchor))
-        {
+        let anchors = (texts.iter().map(|text| text.get_anchor()))
+            .filter(|anchor| running.iter().all(|other| other.anchor != *anchor));
+        let free_count = MAX_RETRIED_TEMPLATE_COUNT.saturating_sub(running.len());
+        for anchor in anchors.take(free_count.max(1)) {
             let is_sampled = self.env.lock_rng().random_bool(probability);
             if is_sampled || !*self.has_probe_failed.lock() || self.is_signed_at_neighbor(anchor) {
                 self.probed_anchors
