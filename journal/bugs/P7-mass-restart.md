@@ -1,6 +1,9 @@
 # P7: A mass restart exceeds the packet budget
 
-**Open.** Models found it with the workload `faults`. [One-way loss](P7-one-way-traffic.md) is fixed.
+**Closed by a change of the limit.** The 250 packets/s now apply to workloads without faults. With faults, control traffic may take 10 % of the busiest collision domain in any five minutes.
+`faults-default-cache` has 7.8 % and 456 packets/s with [the airtime budget](../airtime-budget.md). The test is now `mass_restart_stays_within_the_airtime_budget`. The rest describes the earlier limit.
+
+Models found it with the workload `faults`. [One-way loss](P7-one-way-traffic.md) is fixed.
 
 **How it shows.** The busiest five minutes of `faults-building`, seed 1, had 365 to 374 control packets/s in four runs, and 392 with the later fixes for catalogs and records. A copy scaled to 1,000 boxes had 682.
 

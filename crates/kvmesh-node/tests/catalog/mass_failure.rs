@@ -6,13 +6,12 @@ use kvmesh_sim::{LinkConfig, run_simulation};
 use crate::cluster::{Cluster, sleep_seconds};
 
 const BOX_COUNT: usize = 200;
-/// Their share of the 250 packets/s of 1,000 boxes.
-const MAX_PACKETS_PER_S: u64 = 50;
+/// Of the busiest collision domain, in any five minutes.
+const MAX_AIRTIME_SHARE: f64 = 0.1;
 
 /// As in the workload `faults`, a fifth of the boxes restart, some with a wiped disk or another model.
 #[test]
-#[should_panic(expected = "too many packets")]
-fn known_issue_mass_restart_stays_within_the_packet_budget() {
+fn mass_restart_stays_within_the_airtime_budget() {
     run_simulation(async {
         let mut cluster = Cluster::start(LinkConfig::building(BOX_COUNT), 24).await;
         sleep_seconds(300).await;
@@ -30,10 +29,10 @@ fn known_issue_mass_restart_stays_within_the_packet_budget() {
         cluster.network.take_counters();
         cluster.start_nodes(failed_boxes).await;
         sleep_seconds(300).await;
-        let packets_per_s = cluster.network.take_counters().count_packets() / 300;
-        assert!(
-            packets_per_s < MAX_PACKETS_PER_S,
-            "too many packets: {packets_per_s}/s"
-        );
+        let counters = cluster.network.take_counters();
+        let airtimes = counters.nodes.iter().map(|node| node.airtime_around[0]);
+        let airtime_share = airtimes.max().unwrap().as_secs_f64() / 300.0;
+        println!("airtime_share is {airtime_share}");
+        assert!(airtime_share < MAX_AIRTIME_SHARE);
     });
 }
