@@ -25,6 +25,7 @@ Each file records one design decision: the problem, every option with its number
 - [One planner for all templates](planner.md)
 - [Whose waits a box plans for](local-valuation.md)
 - [First copies, and one budget for all control traffic](first-copies.md)
+- [A local airtime budget, and texts along the tree](airtime-budget.md)
 - [Staged copies after an edit](edits-and-staged-copies.md)
 - [A cache for a box whose own links are degraded](degraded-boxes.md)
 - [The cost of a publication](bulk-publications.md)

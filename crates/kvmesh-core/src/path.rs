@@ -93,6 +93,12 @@ impl Position {
         ))
     }
 
+    /// The goodput to each landmark.
+    pub fn iter_landmark_bytes_per_s(&self) -> impl Iterator<Item = f64> {
+        (self.iter_landmarks())
+            .map(|entry| compute_goodput(DISTANCE_UNIT * u32::from(entry.distance_units)))
+    }
+
     fn iter_landmarks(&self) -> impl Iterator<Item = &LandmarkDistance> {
         self.landmarks
             .iter()

@@ -122,6 +122,15 @@ impl BackgroundBudgets {
         self.get_scarcity() < 1.0
     }
 
+    /// Whether the budgets of copies allow `duration_s` of engine time and `size_bytes` of writes now.
+    pub fn can_afford_copies(&self, duration_s: f64, size_bytes: f64) -> bool {
+        let (spending, now_s) = (self.spending.lock(), self.env.get_uptime_s());
+        let debt_s = spending.compute.get_debt(REPLICA_COMPUTE_LIMIT, now_s);
+        !spending.is_incomplete
+            && debt_s + duration_s < REPLICA_COMPUTE_LIMIT.burst
+            && spending.writes.sum_amounts(now_s) + size_bytes < MAX_DAILY_REPLICA_BYTES
+    }
+
     pub fn count_writable_bytes(&self) -> u64 {
         let written_bytes = (self.spending.lock().writes).sum_amounts(self.env.get_uptime_s());
         (MAX_DAILY_WRITE_BYTES - written_bytes) as u64

@@ -9,7 +9,9 @@ use kvmesh_core::attestation::ASKED_VERIFIER_COUNT;
 use kvmesh_core::codec::decode;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::KeyHash;
-use kvmesh_core::template::{Advertisement, MAX_USE_COUNT, TemplateText, TemplateVersion};
+use kvmesh_core::template::{
+    Advertisement, MAX_USE_COUNT, TemplateId, TemplateText, TemplateVersion,
+};
 use kvmesh_core::trace::LookupId;
 use kvmesh_net::mesh::MemberRecord;
 use parking_lot::Mutex;
@@ -45,6 +47,13 @@ impl AdvertisementIndex {
         self.by_template
             .get(version)
             .map(|((signer, _), advertisement)| (*signer, advertisement.clone()))
+    }
+
+    /// Any version of the template `id`. The versions of two boxes differ while an edit spreads.
+    pub fn find_by_id(&self, id: TemplateId) -> Option<(NodeId, Arc<Advertisement>)> {
+        let anchor = KeyHash([0; 8]);
+        let (version, _) = (self.by_template.range(TemplateVersion { id, anchor }..)).next()?;
+        self.get(version).filter(|_| version.id == id)
     }
 
     /// Without published prefixes. One member's false lengths would dominate a mean.

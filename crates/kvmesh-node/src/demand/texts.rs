@@ -1,51 +1,69 @@
 //! Pulls the text of a marked template from a box that has it. Datagram calls need no handshake,
 //! which for 5 KB would double the traffic.
+//!
+//! An advertised text spreads along the tree that brought its advertisement: a box that lacks it pulls
+//! it from its own upstream peer, so it crosses each link once. See journal/airtime-budget.md.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use derive_new::new;
+use kvmesh_core::budget::{Budget, BudgetLimit};
 use kvmesh_core::codec::{decode, decode_versioned, encode, encode_versioned};
 use kvmesh_core::compression::{compress, decompress};
-use kvmesh_core::fetch::MAX_CONTACT_COUNT;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::memo::{memoize_bytes, try_memoize_bytes};
 use kvmesh_core::template::{
     Advertisement, MAX_TEMPLATE_TEXT_BYTES, TemplateId, TemplateText, TemplateVersion,
 };
 use kvmesh_net::transport::{Datagram, Priority, SAFE_DATAGRAM_BYTES, Service};
+use kvmesh_platform::LockMap;
 use kvmesh_platform::lookup_scope::run_in_lookup;
 use parking_lot::Mutex;
 use rand::RngExt;
-use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
+use tokio::time::timeout;
 
 use super::advertisements::Advertisements;
-use super::pacing::Pacer;
+use super::pacing::{MAX_SHARING_MEMBER_COUNT, Pacer};
+use crate::background::task_set::TaskSet;
 use crate::environment::Environment;
 use crate::templates::{Template, TemplateRegistry};
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 /// Leaves room for the other fields of a [`Message::Chunk`].
 const CHUNK_BYTES: usize = SAFE_DATAGRAM_BYTES - 40;
 /// The chunks that one request brings: most texts whole, and a small part of a link's queue.
 const WINDOW_CHUNK_COUNT: u8 = 6;
 /// Leaves room for the fields beside the suffix.
 const MAX_ENCODED_TEXT_BYTES: usize = MAX_TEMPLATE_TEXT_BYTES + CHUNK_BYTES;
-const NEIGHBOR_GUESS_COUNT: usize = 2;
 const CHUNK_ATTEMPT_COUNT: u32 = 4;
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(4);
+/// How long a box waits for the text that its upstream peer is pulling, and how often.
+const RELAY_TIMEOUT: Duration = Duration::from_secs(8);
+const RELAY_WAIT_COUNT: u32 = 3;
+/// Between the first and the last pushed chunk of a window.
+const WINDOW_TIMEOUT: Duration = Duration::from_millis(300);
+/// In bytes of text. Bounds the traffic and the memory that other boxes' requests can cause.
+const RELAY_LIMIT: BudgetLimit = BudgetLimit {
+    burst: 4e6,
+    refill_per_s: 500.0,
+};
+/// Above the number of a box's children in the tree.
+const MAX_WAITING_PEER_COUNT: usize = 32;
 
 /// Chunks are those of the encoded text after DEFLATE. The last is short; an unknown text is empty.
 #[derive(Serialize, Deserialize)]
 enum Message {
-    /// The response is that chunk. The rest of its window precedes it, unacknowledged.
+    /// The response is that chunk, as an `Option`. The rest of its window precedes it, unacknowledged.
+    /// `None` means that the peer is pulling the text, and will push its first window.
     Request {
         template_id: TemplateId,
         chunk_index: u8,
+        may_relay: bool,
     },
     Chunk {
         template_id: TemplateId,
@@ -54,8 +72,14 @@ enum Message {
     },
 }
 
-/// The chunks that arrived ahead of their request, for each pull in progress.
-type PushedChunks = BTreeMap<(NodeId, TemplateId), BTreeMap<u8, Bytes>>;
+/// The chunks that arrived ahead of their request, by index.
+type PushedChunks = watch::Sender<BTreeMap<u8, Bytes>>;
+
+enum PullError {
+    Unavailable,
+    /// The peer was still pulling the text itself.
+    Pending,
+}
 
 #[derive(new)]
 pub struct TextExchange {
@@ -64,7 +88,19 @@ pub struct TextExchange {
     advertisements: Arc<Advertisements>,
     pacer: Arc<Pacer>,
     #[new(default)]
-    pushed_chunks: Mutex<PushedChunks>,
+    pulls: Mutex<BTreeMap<(NodeId, TemplateId), PushedChunks>>,
+    /// The peers that wait for each of `relays`.
+    #[new(default)]
+    waiting_peers: Mutex<BTreeMap<TemplateId, BTreeSet<NodeId>>>,
+    #[new(default)]
+    relays: TaskSet<TemplateId>,
+    #[new(default)]
+    relay_budget: Mutex<Budget>,
+    #[new(default)]
+    pull_locks: LockMap<TemplateId>,
+    /// A text is requested in consecutive chunks, and often by several peers in a row.
+    #[new(default)]
+    last_text: Mutex<Option<(Arc<TemplateText>, Bytes)>>,
 }
 
 impl TextExchange {
@@ -82,7 +118,7 @@ impl TextExchange {
             (Some(template), _) => template,
             (None, Some(text)) => self.templates.resolve_in_background(text).await?,
             (None, None) => {
-                let text = Arc::new(self.pull_text(source, version.id).await?);
+                let text = Arc::new(self.pull_text(source, version.id, false).await.ok()?);
                 self.templates.resolve_in_background(text).await?
             }
         };
@@ -91,92 +127,163 @@ impl TextExchange {
         Some(template)
     }
 
-    /// Tries a neighbor with a copy, then a near one that may be computing it, then the advertiser,
-    /// which is several hops away.
+    /// Without `uses_upstream`, a text that no neighbor holds comes from its advertiser.
     pub async fn obtain_advertised_template(
         &self,
-        advertiser: NodeId,
         advertisement: &Advertisement,
+        uses_upstream: bool,
     ) -> Option<Arc<Template>> {
+        let version = advertisement.version;
+        if self.templates.resolve_published(version.anchor).is_none() {
+            self.obtain_advertised_text(version.id, uses_upstream).await;
+        }
+        self.obtain_template(self.env.local_id(), version).await
+    }
+
+    /// Stores the text in the library, and passes it on to the peers that wait for it.
+    async fn obtain_advertised_text(&self, template_id: TemplateId, uses_upstream: bool) {
+        let _lock = self.pull_locks.lock_key(template_id).await;
+        let library = self.templates.library();
+        if library.get_text(&template_id).is_none() {
+            let lookup_id = self.env.lock_rng().random();
+            let pull = self.pull_advertised_text(template_id, uses_upstream);
+            if let Some(text) = run_in_lookup(lookup_id, pull).await {
+                library.insert_text(template_id, &Arc::new(text), self.env.get_uptime_s());
+            }
+        }
+        let peers = self.waiting_peers.lock().remove(&template_id);
+        if let Some(text) = library.get_text(&template_id)
+            && library.may_send_text(&template_id)
+        {
+            for peer in peers.into_iter().flatten() {
+                let bytes = self.push_window(peer, template_id, &text, 0);
+                self.push_chunk(peer, template_id, 0, bytes);
+            }
+        }
+    }
+
+    /// Tries a neighbor with a copy and the upstream peer, and then the advertiser, which is several
+    /// hops away.
+    async fn pull_advertised_text(
+        &self,
+        template_id: TemplateId,
+        uses_upstream: bool,
+    ) -> Option<TemplateText> {
+        let (advertiser, advertisement) =
+            self.advertisements.get_index().find_by_id(template_id)?;
         let (peers, neighbor_rates) = (self.env.peers.as_ref()?, self.env.list_neighbor_rates());
         let holder = {
             let summaries = peers.summaries.rank_summaries(&neighbor_rates);
-            (advertisement.key_hashes.iter().rev())
-                .find_map(|key_hash| summaries.find_first_holder(*key_hash))
+            (advertisement.key_hashes.last()).and_then(|hash| summaries.find_first_holder(*hash))
         };
-        let guess_count = if self.advertisements.is_flash_scarce() {
-            0
-        } else {
-            NEIGHBOR_GUESS_COUNT
-        };
-        let near_neighbors = &neighbor_rates[..neighbor_rates.len() / 2];
-        let guesses: Vec<_> = near_neighbors
-            .sample(&mut *self.env.lock_rng(), guess_count)
-            .copied()
-            .collect();
-        let sources: Vec<_> = holder
-            .into_iter()
-            .chain(guesses)
-            .map(|(id, _)| id)
-            .take(MAX_CONTACT_COUNT - 1)
-            .chain([advertiser])
-            .collect();
-        let lookup_id = self.env.lock_rng().random();
+        // If few boxes need the text, relays save airtime but add packets, which a small mesh lacks.
+        let is_flash_scarce = self.advertisements.is_flash_scarce();
+        let needs_relays = !is_flash_scarce || self.env.count_members() > MAX_SHARING_MEMBER_COUNT;
+        let upstream_peer =
+            (self.select_upstream_peer(advertiser)).filter(|_| uses_upstream && needs_relays);
+        let mut sources = Vec::from_iter(holder.map(|(id, _)| id));
+        sources.extend(upstream_peer.filter(|id| !sources.contains(id)));
+        // With flash for everything, the upstream peer needs the text anyway.
+        if !is_flash_scarce {
+            sources.sort_by_key(|id| {
+                let rank = neighbor_rates.iter().position(|(other, _)| other == id);
+                rank.unwrap_or(usize::MAX)
+            });
+        }
+        sources.extend(Some(advertiser).filter(|id| !sources.contains(id)));
         for source in sources {
-            let request = self.obtain_template(source, advertisement.version);
-            if let Some(template) = run_in_lookup(lookup_id, request).await {
-                return Some(template);
+            let may_relay = Some(source) == upstream_peer;
+            match self.pull_text(source, template_id, may_relay).await {
+                Ok(text) if text.derive_id(&self.env.key_space.fingerprint) == template_id => {
+                    return Some(text);
+                }
+                // Every box of the subtree would otherwise turn to the advertiser.
+                Err(PullError::Pending) => return None,
+                Ok(_) | Err(PullError::Unavailable) => {}
             }
         }
         None
     }
 
-    async fn pull_text(&self, source: NodeId, template_id: TemplateId) -> Option<TemplateText> {
-        let peers = self
-            .env
-            .peers
-            .as_ref()
-            .filter(|_| source != self.env.local_id())?;
+    /// In a mesh without a tree, descending IDs form a forest.
+    fn select_upstream_peer(&self, advertiser: NodeId) -> Option<NodeId> {
+        let peers = self.env.peers.as_ref()?;
+        if !peers.mesh.floods_advertisements() {
+            return peers.mesh.get_upstream_peer();
+        }
+        let neighbor_ids = self.env.list_neighbor_rates().into_iter().map(|(id, _)| id);
+        let mut neighbor_ids = neighbor_ids.filter(|_| !peers.neighbors.is_reachable(&advertiser));
+        neighbor_ids.find(|id| *id < self.env.local_id())
+    }
+
+    async fn pull_text(
+        &self,
+        source: NodeId,
+        template_id: TemplateId,
+        may_relay: bool,
+    ) -> Result<TemplateText, PullError> {
+        if source == self.env.local_id() {
+            return Err(PullError::Unavailable);
+        }
+        let pull_key = (source, template_id);
+        let mut pushed_chunks = self.pulls.lock().entry(pull_key).or_default().subscribe();
+        let (mut bytes, mut chunk_index, mut wait_count) = (Vec::new(), 0, 0);
+        let result = loop {
+            let pushed_chunk = pushed_chunks.borrow().get(&chunk_index).cloned();
+            let packet_count = if pushed_chunk.is_some() { 1 } else { 2 };
+            let request = Message::Request {
+                template_id,
+                chunk_index,
+                may_relay,
+            };
+            let chunk = match pushed_chunk {
+                Some(chunk) => Some(chunk),
+                None => (self.request_chunk(source, &request).await).unwrap_or(Some(Bytes::new())),
+            };
+            let size_bytes = chunk.as_ref().map_or(0, Bytes::len);
+            (self.pacer).charge_exchange(&source, packet_count, size_bytes);
+            let Some(chunk) = chunk else {
+                wait_count += 1;
+                if !may_relay || wait_count > RELAY_WAIT_COUNT {
+                    break Err(match may_relay {
+                        true => PullError::Pending,
+                        false => PullError::Unavailable,
+                    });
+                }
+                let first_push = pushed_chunks.wait_for(|chunks| !chunks.is_empty());
+                drop(timeout(RELAY_TIMEOUT, first_push).await);
+                let last_push = pushed_chunks.wait_for(|chunks| chunks.contains_key(&0));
+                drop(timeout(WINDOW_TIMEOUT, last_push).await);
+                continue;
+            };
+            bytes.extend_from_slice(&chunk);
+            chunk_index += 1;
+            if chunk.len() < CHUNK_BYTES || bytes.len() > MAX_ENCODED_TEXT_BYTES {
+                break decompress_text(&bytes).ok_or(PullError::Unavailable);
+            }
+        };
+        self.pulls.lock().remove(&pull_key);
+        result
+    }
+
+    async fn request_chunk(&self, source: NodeId, request: &Message) -> Option<Option<Bytes>> {
+        let peers = self.env.peers.as_ref()?;
         let priority = if peers.neighbors.is_reachable(&source) {
             Priority::Background
         } else {
             Priority::DistantExpedited
         };
-        let (pushed_chunks, pull_key) = (&self.pushed_chunks, (source, template_id));
-        pushed_chunks.lock().entry(pull_key).or_default();
-        let mut bytes = Vec::new();
-        for chunk_index in 0..=(MAX_ENCODED_TEXT_BYTES / CHUNK_BYTES) as u8 {
-            let mut chunk = (pushed_chunks.lock().get_mut(&pull_key))
-                .and_then(|chunks| chunks.remove(&chunk_index));
-            self.pacer
-                .charge_packets(if chunk.is_some() { 1.0 } else { 2.0 });
-            if chunk.is_none() {
-                let request = encode_versioned(
-                    FORMAT_VERSION,
-                    &Message::Request {
-                        template_id,
-                        chunk_index,
-                    },
-                );
-                chunk = (peers.mesh.transport())
-                    .call_with_priority(
-                        source,
-                        Service::Texts,
-                        &request,
-                        CHUNK_ATTEMPT_COUNT,
-                        CHUNK_TIMEOUT,
-                        priority,
-                    )
-                    .await;
-            }
-            let chunk = chunk.unwrap_or_default();
-            bytes.extend_from_slice(&chunk);
-            if chunk.len() < CHUNK_BYTES {
-                break;
-            }
-        }
-        pushed_chunks.lock().remove(&pull_key);
-        decompress_text(&bytes)
+        let response = (peers.mesh.transport())
+            .call_with_priority(
+                source,
+                Service::Texts,
+                &encode_versioned(FORMAT_VERSION, request),
+                CHUNK_ATTEMPT_COUNT,
+                CHUNK_TIMEOUT,
+                priority,
+            )
+            .await?;
+        decode(&response).ok()
     }
 }
 
@@ -192,59 +299,30 @@ fn decompress_text(bytes: &[u8]) -> Option<TemplateText> {
 
 impl TextExchange {
     pub async fn run_text_server(self: Arc<Self>, mut requests: mpsc::Receiver<Datagram>) {
-        // A text is requested in consecutive chunks, and often by several neighbors in a row.
-        let mut last_text = (None, Vec::new());
         while let Some(Datagram {
             peer,
             payload,
             responder,
         }) = requests.recv().await
         {
-            match (
-                decode_versioned(FORMAT_VERSION, &payload),
-                responder,
-                &self.env.mesh,
-            ) {
+            match (decode_versioned(FORMAT_VERSION, &payload), responder) {
                 (
                     Ok(Message::Request {
                         template_id,
                         chunk_index,
+                        may_relay,
                     }),
                     Some(responder),
-                    Some(mesh),
                 ) => {
                     let library = self.templates.library();
-                    let text = library.get_text(&template_id);
-                    if text.is_some() && !library.may_send_text(&template_id) {
+                    let response = match library.get_text(&template_id) {
                         // The requester retransmits.
-                        continue;
-                    }
-                    if text != last_text.0 {
-                        let bytes = text.as_deref().map(compress_text).unwrap_or_default();
-                        last_text = (text, bytes);
-                    }
-                    let mut chunks =
-                        (last_text.1.chunks(CHUNK_BYTES).zip(0..u8::MAX)).skip(chunk_index.into());
-                    let response = chunks.next().map_or(&[][..], |(bytes, _)| bytes);
-                    // A request inside a window repairs a loss, and a congested channel needs the pacing of requests.
-                    let pushes = chunk_index.is_multiple_of(WINDOW_CHUNK_COUNT)
-                        && !mesh.transport().is_congested();
-                    for (bytes, chunk_index) in chunks
-                        .take(usize::from(WINDOW_CHUNK_COUNT - 1))
-                        .filter(|_| pushes)
-                    {
-                        let chunk = Message::Chunk {
-                            template_id,
-                            chunk_index,
-                            bytes: Bytes::copy_from_slice(bytes),
-                        };
-                        mesh.transport().send(
-                            peer,
-                            Service::Texts,
-                            &encode_versioned(FORMAT_VERSION, &chunk),
-                        );
-                    }
-                    responder.respond(response);
+                        Some(_) if !library.may_send_text(&template_id) => continue,
+                        Some(text) => Some(self.push_window(peer, template_id, &text, chunk_index)),
+                        None if may_relay && self.start_relay(peer, template_id) => None,
+                        None => Some(Bytes::new()),
+                    };
+                    responder.respond(&encode(&response));
                 }
                 (
                     Ok(Message::Chunk {
@@ -252,14 +330,82 @@ impl TextExchange {
                         chunk_index,
                         bytes,
                     }),
-                    ..,
+                    _,
                 ) => {
-                    if let Some(chunks) = self.pushed_chunks.lock().get_mut(&(peer, template_id)) {
-                        chunks.insert(chunk_index, bytes);
+                    if let Some(chunks) = self.pulls.lock().get(&(peer, template_id)) {
+                        chunks.send_modify(|chunks| drop(chunks.insert(chunk_index, bytes)));
                     }
                 }
                 _ => {}
             }
+        }
+    }
+
+    /// Pulls an advertised text for `peer`. Returns `false` if `peer` must ask another box.
+    fn start_relay(self: &Arc<Self>, peer: NodeId, template_id: TemplateId) -> bool {
+        let advertisement = self.advertisements.get_index().find_by_id(template_id);
+        let this = self.clone();
+        let relay = async move {
+            this.obtain_advertised_text(template_id, true).await;
+            let text = this.templates.library().get_text(&template_id);
+            let size_bytes = text.map_or(0, |text| text.suffix.len()).max(CHUNK_BYTES);
+            (this.relay_budget.lock()).spend(
+                RELAY_LIMIT,
+                size_bytes as f64,
+                this.env.get_uptime_s(),
+            );
+        };
+        let is_relayed = self.relays.list_keys().contains(&template_id)
+            || (advertisement.is_some()
+                && !self.templates.library().is_withdrawn(&template_id)
+                && !(self.relay_budget.lock()).is_exhausted(RELAY_LIMIT, self.env.get_uptime_s())
+                && self.relays.spawn(&self.env.platform, template_id, relay));
+        if is_relayed {
+            let mut waiting_peers = self.waiting_peers.lock();
+            let peers = waiting_peers.entry(template_id).or_default();
+            peers.extend((peers.len() < MAX_WAITING_PEER_COUNT).then_some(peer));
+        }
+        is_relayed
+    }
+
+    /// Returns the chunk at `first_index`, and pushes the later ones of its window.
+    fn push_window(
+        &self,
+        peer: NodeId,
+        template_id: TemplateId,
+        text: &Arc<TemplateText>,
+        first_index: u8,
+    ) -> Bytes {
+        let compressed = {
+            let mut last_text = self.last_text.lock();
+            last_text.take_if(|(other, _)| other != text);
+            let entry = last_text.get_or_insert_with(|| (text.clone(), compress_text(text).into()));
+            entry.1.clone()
+        };
+        let mut chunks = (compressed.chunks(CHUNK_BYTES).zip(0..u8::MAX))
+            .skip(first_index.into())
+            .map(|(bytes, index)| (compressed.slice_ref(bytes), index));
+        let first_chunk = chunks.next().unwrap_or_default().0;
+        // A request inside a window repairs a loss, and a congested channel needs the pacing of requests.
+        if first_index.is_multiple_of(WINDOW_CHUNK_COUNT)
+            && (self.env.mesh.iter()).all(|mesh| !mesh.transport().is_congested())
+        {
+            for (bytes, index) in chunks.take(usize::from(WINDOW_CHUNK_COUNT - 1)) {
+                self.push_chunk(peer, template_id, index, bytes);
+            }
+        }
+        first_chunk
+    }
+
+    fn push_chunk(&self, peer: NodeId, template_id: TemplateId, chunk_index: u8, bytes: Bytes) {
+        let chunk = Message::Chunk {
+            template_id,
+            chunk_index,
+            bytes,
+        };
+        if let Some(mesh) = &self.env.mesh {
+            let payload = encode_versioned(FORMAT_VERSION, &chunk);
+            mesh.transport().send(peer, Service::Texts, &payload);
         }
     }
 }

@@ -44,7 +44,8 @@ const COPY_OVERHEAD_TOKENS: f64 = 256.0;
 const STAGE_FACTOR: f64 = 1.5;
 /// In delta intervals. A copy that waits for its delta keeps no neighbor from making it too.
 const SCARCE_CREDIT_INTERVALS: f64 = 0.3;
-const CREDIT_INTERVALS: f64 = 1.0;
+/// About one text. All boxes spend their credit at once when a quiet mesh gets new templates.
+const CREDIT_INTERVALS: f64 = 0.1;
 /// In delta intervals: the mean time until an elected neighbor's copy appears in its summary.
 const ELECTION_WAIT_INTERVALS: f64 = 0.5;
 /// Bounds the time for which a review occupies the thread that also serves prompts.
@@ -52,21 +53,25 @@ const MAX_REVIEWED_TEMPLATE_COUNT: usize = 256;
 const MIN_REVIEW_INTERVAL: Duration = Duration::from_secs(10);
 /// Limits the backoff of a copy that prompts interrupt to 630 s. Repeating it sends no packet.
 const MAX_INTERRUPTION_COUNT: u32 = 3;
+/// Later attempts bypass the upstream peer, which may be withholding the text.
+const MAX_UPSTREAM_ATTEMPT_COUNT: u32 = 2;
 
 struct Candidate {
     due_time: Instant,
-    /// The gain per computed token.
+    token_count: usize,
     priority: f64,
-    /// The copy goes first, and does not wait for the packet budget.
+    /// The copy goes first.
     is_elected: bool,
+    /// Whether it waits for the airtime budget.
+    is_paced: bool,
 }
 
 impl Candidate {
     fn get_start_time(&self, credit_time: Instant) -> Instant {
-        if self.is_elected {
-            self.due_time
-        } else {
+        if self.is_paced {
             self.due_time.max(credit_time)
+        } else {
+            self.due_time
         }
     }
 }
@@ -169,7 +174,7 @@ impl Replicator {
         let delay = self
             .pacer
             .draw_suppression_delay(Duration::from_secs_f64(stage_s));
-        if is_known && !self.has_neighbor_copy(template) {
+        if is_known && self.saver.are_copies_divided() && !self.has_neighbor_copy(template) {
             return delay
                 + self
                     .pacer
@@ -179,7 +184,7 @@ impl Replicator {
         delay
     }
 
-    /// When this box has the packets for a copy that it is not elected for.
+    /// When this box can afford a paced copy.
     fn compute_credit_time(&self) -> Instant {
         let credit =
             self.pacer
@@ -190,11 +195,7 @@ impl Replicator {
                     CREDIT_INTERVALS
                 });
         // A rounding error must not start a timer again and again.
-        let delay_ms = self
-            .pacer
-            .get_packet_debt()
-            .saturating_sub(credit)
-            .as_millis();
+        let delay_ms = self.pacer.get_debt().saturating_sub(credit).as_millis();
         Instant::now() + Duration::from_millis(delay_ms as u64)
     }
 
@@ -205,7 +206,7 @@ impl Replicator {
         }
         self.templates.library().wait_until_loaded().await;
         let mut planner = Planner {
-            review_time: Instant::now() + self.pacer.get_packet_debt(),
+            review_time: Instant::now() + self.pacer.get_debt(),
             replicator: self.clone(),
             candidates: BTreeMap::new(),
             attempt_counts: BTreeMap::new(),
@@ -231,6 +232,8 @@ impl Replicator {
                     .map(|(_, template)| template)
                     .collect(),
             );
+            let candidates = planner.candidates.values();
+            (self.saver).set_backlog(candidates.map(|candidate| candidate.token_count).sum());
             let credit_time = self.compute_credit_time();
             if let Some(version) = planner.take_best_candidate(credit_time) {
                 planner.copy_template(version).await;
@@ -357,12 +360,13 @@ impl Planner {
 
     fn review_templates(&mut self, templates: Vec<Arc<Advertisement>>) {
         let replicator = &self.replicator;
+        let is_divided = replicator.saver.are_copies_divided();
         for (template, copy) in templates.iter().zip(self.evaluate_copies(&templates)) {
             let previous = self.candidates.remove(&template.version);
             let Some(CopyGain { gain, token_count }) = copy else {
                 continue;
             };
-            let is_elected = replicator.is_elected(template);
+            let is_elected = is_divided && replicator.is_elected(template);
             let draw_due_time = || {
                 let attempt_count = self
                     .attempt_counts
@@ -376,11 +380,25 @@ impl Planner {
                     start_time + replicator.draw_copy_delay(template, token_count)
                 }
             };
+            // Neighbors that divide the copies should start at different ends of their common list.
+            // Otherwise a common order lets them share the texts that they relay.
+            let priority = match is_divided {
+                true => gain / token_count as f64 * replicator.env.lock_rng().random::<f64>(),
+                false => template.use_count.into(),
+            };
+            let has_text = || {
+                (replicator
+                    .templates
+                    .library()
+                    .get_text(&template.version.id))
+                .is_some()
+            };
             let candidate = Candidate {
                 due_time: previous.map_or_else(draw_due_time, |previous| previous.due_time),
-                // Neighbors have the same list, and should start at different ends of it.
-                priority: gain / token_count as f64 * replicator.env.lock_rng().random::<f64>(),
+                token_count,
+                priority,
                 is_elected,
+                is_paced: !is_elected && (is_divided || !has_text()),
             };
             self.candidates.insert(template.version, candidate);
         }
@@ -424,7 +442,8 @@ impl Planner {
         }
         // A neighbor may have saved a copy meanwhile.
         evaluate_copy()?;
-        *self.attempt_counts.entry(version).or_default() += 1;
+        let attempt_count = self.attempt_counts.get(&version).unwrap_or(&0) + 1;
+        self.attempt_counts.insert(version, attempt_count);
         self.reviewed_state = None;
         let members = replicator
             .member_shares
@@ -437,7 +456,7 @@ impl Planner {
         .then_some(())?;
         let template = replicator
             .texts
-            .obtain_advertised_template(advertiser, &advertisement)
+            .obtain_advertised_template(&advertisement, attempt_count <= MAX_UPSTREAM_ATTEMPT_COUNT)
             .await;
         let missing_blocks = (template.iter().flat_map(|template| &template.chain))
             .filter(|id| !replicator.cache.is_cached(id));

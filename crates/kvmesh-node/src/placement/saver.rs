@@ -9,6 +9,7 @@ use std::time::Duration;
 use derive_new::new;
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::key::Scope;
+use parking_lot::Mutex;
 use rand::RngExt;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -41,6 +42,8 @@ pub struct Saver {
     writer: tokio::sync::Mutex<()>,
     #[new(default)]
     group_saved: Notify,
+    #[new(default)]
+    backlog_token_count: Mutex<usize>,
 }
 
 impl Saver {
@@ -98,8 +101,30 @@ impl Saver {
         }
     }
 
+    /// Whether flash or the daily budgets keep a box from copying every template, so that neighbors
+    /// depend on each other's copies.
+    pub fn are_copies_divided(&self) -> bool {
+        self.advertisements.is_flash_scarce() || !self.can_afford_backlog()
+    }
+
+    fn can_afford_backlog(&self) -> bool {
+        let token_count = *self.backlog_token_count.lock() as f64;
+        self.budgets.can_afford_copies(
+            token_count / self.env.get_prefill_tokens_per_s(),
+            token_count * self.env.model_info.state_bytes_per_token as f64,
+        )
+    }
+
+    /// Sets the tokens of the copies that the planner has yet to make.
+    pub fn set_backlog(&self, token_count: usize) {
+        *self.backlog_token_count.lock() = token_count;
+    }
+
     /// Whether neighbors need a staged block soon. If flash is scarce, each copy was made for them.
     fn has_first_copy(&self) -> bool {
+        if !self.are_copies_divided() {
+            return false;
+        }
         let pinned_blocks = self.cache.get_pinned_blocks();
         let is_scarce = self.advertisements.is_flash_scarce();
         let blocks = self.cache.lock_memory_tier().list_staged();

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kvmesh_core::trace::Event;
 use kvmesh_net::mesh::MemberTopic;
+use kvmesh_net::transport::Service;
 use kvmesh_sim::{DiskFaults, run_simulation};
 
 use crate::harness::*;
@@ -340,4 +341,43 @@ fn interrupted_copies_do_not_spend_their_members_share() {
         sleep_seconds(1200).await;
         assert_eq!(mesh.nodes[2].get_status().shared_block_count, 20);
     });
+}
+
+fn count_text_packets(mesh: &TestMesh, index: usize) -> u64 {
+    let traffic = mesh.get_mesh(index).transport().get_service_traffic();
+    (traffic.iter_datagram_packets())
+        .find_map(|(service, count)| (service == Service::Texts).then_some(count))
+        .unwrap()
+}
+
+/// 200 boxes have a tree, and 40 have none.
+#[test]
+fn text_spreads_from_box_to_box_instead_of_from_its_advertiser() {
+    for node_count in [40, 200] {
+        run_simulation(async {
+            let settings = Settings {
+                neighbor_count: 6,
+                ..Settings::default()
+            };
+            let mesh = TestMesh::start(node_count, settings).await;
+            // Fits one chunk, so that the advertiser sends one packet per box that asks it.
+            let text = create_text("w", 280);
+            let advertiser = rank_verifier_indexes(node_count, &text)[0];
+            let origin = (advertiser + 1) % node_count;
+            mesh.ask(origin, create_marked_request(&text)).await;
+            sleep_seconds(300).await;
+            let packet_count = count_text_packets(&mesh, advertiser) as usize;
+            assert!(
+                packet_count < node_count / 2,
+                "packet_count is {packet_count} with node_count {node_count}"
+            );
+            for index in 0..node_count {
+                let answer = mesh.ask(index, create_marked_request(&text)).await;
+                assert!(
+                    answer.sources.local_tokens >= 280,
+                    "node {index}: {answer:?}"
+                );
+            }
+        });
+    }
 }

@@ -28,6 +28,12 @@ const FALLBACK_PACKET_COUNT: usize = 4;
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Mesh {
+    /// The next box on the tree's path to the batcher. `None` on the batcher, and before the first batch.
+    pub fn get_upstream_peer(&self) -> Option<NodeId> {
+        let state = self.lock_state();
+        (state.broadcast.upstream_peer).filter(|peer| *peer != state.local_id)
+    }
+
     pub(super) fn receive_chunk(
         &self,
         peer: NodeId,
@@ -112,6 +118,7 @@ impl Mesh {
         let packet_count = chunk_count + chunk_count.div_ceil(WINDOW_SIZE);
         if batch.is_paced {
             broadcast.batcher = Some(batch.source);
+            broadcast.upstream_peer = Some(sender);
             broadcast.batcher_failure_time = None;
             broadcast.transit = Some((
                 Instant::now() + compute_transit_time(chunk_count),

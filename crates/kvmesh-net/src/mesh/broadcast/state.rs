@@ -41,6 +41,8 @@ pub struct BroadcastState {
     pub(super) needs_repair_batch: bool,
     /// The source of the latest paced batch. Submissions go there first.
     pub(super) batcher: Option<NodeId>,
+    /// The peer that passed that batch on to this box.
+    pub(super) upstream_peer: Option<NodeId>,
     /// When no candidate for the batcher responded.
     pub(super) batcher_failure_time: Option<Instant>,
     pub(super) batcher_wakeup: Arc<Notify>,

@@ -111,6 +111,11 @@ impl Mesh {
         }
     }
 
+    /// Whether the mesh is too small for batches, and so has no tree.
+    pub fn floods_advertisements(&self) -> bool {
+        self.lock_state().records.members().len() < LARGE_MESH_MEMBER_COUNT
+    }
+
     /// Whether records that originate here may wait for a batch.
     pub(in crate::mesh) fn may_withhold_records(&self) -> bool {
         let state = self.lock_state();

@@ -1,0 +1,49 @@
+# A local airtime budget, and texts along the tree
+
+All runs are simulations on `building`. "p99" is p99 excess TTFT in seconds. "Domain" is the control airtime of the busiest collision domain in percent, at the peak and in the worst five minutes.
+"Maximum" is the control packets/s of the busiest five minutes. Each figure is one run, so differences of a few tenths of a second are noise.
+
+## Problem
+
+The pacer gave a box 205 / N packets/s, and charged its periodic comparisons 2.3 times. From 1,000 boxes on, nothing was left for copies, although the radio was 98 % idle.
+It also charged a text from nine hops away like one from next door. Those texts were half of the control airtime, and most of it fell on the domain around their advertiser.
+
+## Roofline
+
+With 1 GB, a box needs all 200 templates before the peak, 11,500 s after the first prompt. A text takes a request and 3.3 chunks, and a full group of 28 MB takes a delta of 48 packets.
+That is 860 packets for texts and 820 to 1,000 for deltas, beside 1,390 for comparisons and batches. The limit of 250 packets/s among 600 boxes allows 4,790 in that time.
+The airtime of all this is about 1.3 % of a domain if every packet takes one hop. So packets bind on `building`, and airtime on slow links and on `flat`.
+
+## Design
+
+- **Cost is time.** A transmission costs the longer of the times in which the box earns its packets and its airtime. Airtime comes from the path's measured goodput.
+- **Airtime.** The radios of a channel share 8 % of it. A box counts twice its neighbors, or the share of the members that its landmarks, a random sample, show to be in range. On `flat`, that is all of them.
+- **Packets.** Up to 600 boxes share 215 packets/s. In a larger mesh, each gets as much as one of 600.
+- **Unpaced packets** are charged once, and take at most 70 % of the budget. The tree's hubs send the most, and used to make no copies at all.
+- **Texts follow the tree of the advertisements.** A box asks the peer that sent it the last batch. If that lacks the text, it answers "pending", asks its own upstream peer, and pushes the text on arrival.
+  Only the batcher asks the advertiser. A mesh of fewer than 200 boxes has no tree, and uses the nearest neighbor with a lower ID. After two failed attempts, a box bypasses its upstream peer.
+- **No first copies while every box can copy everything.** Elections and their early deltas remain for boxes whose flash or daily budgets do not cover the library.
+
+## Steps
+
+Seed 1 of `default-cache`, with the profile of 0.7.0 (40 tokens/s, 2,830 bytes per token, 0.88 ms to restore one).
+
+| Variant | p99 | Domain | Maximum | Text packets in the history (thousands), and their airtime (s) |
+| --- | --- | --- | --- | --- |
+| Before | 5.47 | 2.7; 7.8 | 232 | 278; 1,305 |
+| The budget alone, with texts from a holder or the advertiser | 3.34 | 6.3; 18.8 | 221 | 441; 2,509 |
+| And the tree, without first copies. A relay in debt makes its children wait | 4.21 | 1.4; 3.2 | 332 | 1,167; 1,026 |
+| The same with a credit of 0.3 deltas instead of 1, and random order | 4.62 | 1.4; 4.2 | 301 | 1,110; 1,011 |
+| One order for all boxes, a higher bound on a relay's debt, the cap on unpaced packets, and no wait for a copy whose text is local | 2.24 | 1.2; 2.8 | 248 | 559; 665 |
+
+The last row's slowest prompts mostly restore a long template from flash, whose floor is 1.7 to 2.1 s with that profile. Its four changes were not run separately.
+
+## Wrong guesses
+
+- **Backpressure by debt.** I expected a relay in debt to slow its subtree. But the batcher pulls every text over many hops, so its debt only grew, and its subtree spent the budget on asking again.
+  A higher bound hid that on seed 1. Seed 2 then had a p99 of 7.3 and 422 packets/s. Now a box's debt is capped, and a separate byte limit bounds what others can make it relay.
+- **The tree for small caches.** With 48 MB, few boxes need a text, and every box on their paths relays it. `peak` had a domain of 1.0; 4.2 instead of 1.7; 7.4, but a maximum of 355, partly from the mistake above.
+  So up to 600 boxes, where packets bind, such a box asks a holder or the advertiser.
+- **Local minima of a hash** as the boxes that ask the advertiser (an earlier experiment) keep a hot spot that grows with the mesh. It remains only below 200 boxes.
+
+Not tried: saving neighbors' groups at the same time, which would halve the deltas' packets because a response carries a delta too.
