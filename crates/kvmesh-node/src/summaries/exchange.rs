@@ -51,6 +51,8 @@ const DENSE_ATTEMPT_INTERVAL: Duration = Duration::from_millis(330);
 const SPARSE_ATTEMPT_COUNT: u32 = 3;
 /// Each box of a mesh of this size can afford dense attempts for all its neighbors at once.
 const MAX_SMALL_MESH_MEMBER_COUNT: usize = 25;
+/// Gives such a mesh up to 110 attempts, which all fail for one such delta in 100,000.
+const MIN_SMALL_MESH_LOAD: f64 = 0.55;
 /// Each box of a mesh of this size can afford dense attempts for one datagram at a time.
 const DENSE_ATTEMPT_MEMBER_COUNT: f64 = 600.0;
 /// On a box that hears its neighbors' pings, but gets no response from any member. The mesh notices
@@ -190,7 +192,11 @@ impl Requester {
             return RetryStep::RetryAfter(interval);
         }
         let mesh_share = member_count as f64 / DENSE_ATTEMPT_MEMBER_COUNT;
-        let load = (f64::from(part_count) * mesh_share).max(1.0);
+        let min_load = match member_count <= MAX_SMALL_MESH_MEMBER_COUNT {
+            true => MIN_SMALL_MESH_LOAD,
+            false => 1.0,
+        };
+        let load = (f64::from(part_count) * mesh_share).max(min_load);
         RetryStep::RetryAfter(interval.min(DENSE_ATTEMPT_INTERVAL.mul_f64(load)))
     }
 }
