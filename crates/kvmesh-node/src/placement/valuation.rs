@@ -208,7 +208,12 @@ impl<'a> Valuation<'a> {
             .get(&template.version);
         let is_advertiser =
             current.is_some_and(|(signer, _)| signer == self.valuator.env.local_id());
-        let factor = match (is_advertiser, is_used) {
+        // In a small mesh, the catalog shows when the advertiser has no room for it.
+        let env = &self.valuator.env;
+        let is_sole_copy = !template.is_marked()
+            && self.neighbor_rates.len() + 1 >= env.count_members()
+            && (template.key_hashes.last()).is_some_and(|hash| env.find_holders(*hash).is_empty());
+        let factor = match (is_advertiser || is_sole_copy, is_used) {
             (true, _) => 1.0,
             (false, true) => RESERVE_FACTOR,
             (false, false) => return 0.0,
