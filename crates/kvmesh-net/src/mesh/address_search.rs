@@ -6,6 +6,7 @@
 //! See journal/bugs/P81-few-distant-members.md.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -18,8 +19,9 @@ use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::calls::RetryPolicy;
-use super::handle::Mesh;
+use super::comparison::Comparer;
 use super::join::MAX_SMALL_MESH_MEMBER_COUNT;
+use super::replica::RecordReplica;
 
 /// Outlasts the path discoveries of 1,000 boxes.
 const MIN_ISOLATION: Duration = Duration::from_secs(50);
@@ -38,10 +40,15 @@ const QUERIED_PEER_COUNT: usize = 3;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 const ADDRESS_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
-impl Mesh {
+pub(super) struct AddressSearch {
+    pub replica: Arc<RecordReplica>,
+    pub comparer: Arc<Comparer>,
+}
+
+impl AddressSearch {
     /// Returns the neighbors, unless this box has reason to expect a response without a search.
     fn plan_search(&self) -> Option<Vec<NodeId>> {
-        let state = self.lock_state();
+        let state = self.replica.lock_state();
         let (peers, neighbors) = (&state.link_table.peers, state.link_table.nearby_peers());
         let was_heard = |id| peers.get_status(id).was_heard_within(MIN_NEIGHBOR_SILENCE);
         // In a small mesh, all members are neighbors, which this box pings anyway.
@@ -65,25 +72,35 @@ impl Mesh {
                     && let Some(neighbors) = self.plan_search()
                 {
                     next_search_time = poll_time + SEARCH_INTERVAL;
-                    let mut rng = self.inner.platform.fork_rng();
+                    let mut rng = self.replica.platform.fork_rng();
                     let senders = self.find_running_members(&neighbors, &mut rng).await;
                     let _ = timeout(QUERY_TIMEOUT, self.query_any_member(&senders)).await;
                 }
                 let isolation = self
+                    .replica
                     .lock_state()
                     .reconciler
                     .contact()
                     .contact_time()
                     .elapsed();
-                (self.sleep_with_jitter(Backoff::ADDRESS_SEARCH.compute_interval_after(isolation)))
-                    .await;
+                (self
+                    .replica
+                    .sleep_with_jitter(Backoff::ADDRESS_SEARCH.compute_interval_after(isolation)))
+                .await;
             } else {
                 sleep(ADDRESS_POLL_INTERVAL).await;
             }
-            if self.lock_state().reconciler.contact().contact_time() >= poll_time {
+            if self
+                .replica
+                .lock_state()
+                .reconciler
+                .contact()
+                .contact_time()
+                >= poll_time
+            {
                 if has_moved {
                     // That search exchanges addresses until this box can list its own.
-                    self.lock_state().reconcile(Message::LinksLost);
+                    self.replica.lock_state().reconcile(Message::LinksLost);
                 }
                 contact_ip = ip;
             }
@@ -91,14 +108,15 @@ impl Mesh {
     }
 
     fn find_source_ip(&self) -> Option<IpAddr> {
-        let members = self.get_members();
-        let member = (members.iter())
-            .find(|member| member.id != self.local_id() && !member.address.ip().is_unspecified())?;
-        self.inner.platform.socket.find_source_ip(member.address)
+        let members = self.replica.get_members();
+        let member = (members.iter()).find(|member| {
+            member.id != self.replica.local_id && !member.address.ip().is_unspecified()
+        })?;
+        self.replica.platform.socket.find_source_ip(member.address)
     }
 
     async fn find_running_members(&self, neighbors: &[NodeId], rng: &mut StdRng) -> Vec<NodeId> {
-        let (transport, start_time) = (self.transport(), Instant::now());
+        let (transport, start_time) = (&self.replica.transport, Instant::now());
         // If the radios come up, the response of a direct peer prevents the next batch.
         transport
             .check_channel(select_direct_peers(neighbors))
@@ -121,8 +139,10 @@ impl Mesh {
 
     /// Ends the isolation. The periodic comparison asks a sender only once.
     async fn query_any_member(&self, peers: &[NodeId]) {
-        let query_peer =
-            |peer: &NodeId| self.compare_with(*peer, SetKind::Closures, RetryPolicy::PERSISTENT);
+        let query_peer = |peer: &NodeId| {
+            self.comparer
+                .compare_with(*peer, SetKind::Closures, RetryPolicy::PERSISTENT)
+        };
         let mut queries =
             FuturesUnordered::from_iter(peers.iter().take(QUERIED_PEER_COUNT).map(query_peer));
         while let Some(result) = queries.next().await {

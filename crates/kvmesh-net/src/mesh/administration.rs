@@ -42,7 +42,11 @@ impl Mesh {
             offer: Offer::Ids(Vec::new()),
         };
         let policy = RetryPolicy::NORMAL.with_urgency(true);
-        self.call_peer::<()>(peer, &request, policy).await.is_some()
+        self.inner
+            .replica
+            .call_peer::<()>(peer, &request, policy)
+            .await
+            .is_some()
     }
 
     /// Returns the label of this box's last relabeling, if that is not in effect.
@@ -73,6 +77,8 @@ impl Mesh {
                 ids: keys.iter().map(get_id).collect::<Option<_>>()?,
             };
             while !self
+                .inner
+                .replica
                 .call_peer::<bool>(peer, &request, RetryPolicy::QUORUM)
                 .await?
             {

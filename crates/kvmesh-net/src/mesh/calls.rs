@@ -1,14 +1,16 @@
 //! Sends requests of [`Service::Records`], with the retries and the priority that suit them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_control::backoff::Backoff;
+use kvmesh_control::links::LARGE_MESH_MEMBER_COUNT;
 use kvmesh_control::protocol::{Request, decode_message, encode_message};
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::SetKind;
 use serde::de::DeserializeOwned;
 
-use super::handle::{MIN_CONGESTING_MEMBER_COUNT, Mesh};
+use super::replica::RecordReplica;
 use crate::transport::{CallProgress, Priority, RetryStep, SendPermit, Service};
 
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(150);
@@ -86,7 +88,7 @@ impl RetryPolicy {
     }
 }
 
-impl Mesh {
+impl RecordReplica {
     /// Returns `None` on a timeout or a malformed response.
     pub(super) async fn call_peer<T: DeserializeOwned>(
         &self,
@@ -95,7 +97,7 @@ impl Mesh {
         policy: RetryPolicy,
     ) -> Option<T> {
         let payload = encode_message(request);
-        let round_trip_time = self.transport().peers().get_status(&peer).round_trip_time;
+        let round_trip_time = self.transport.peers().get_status(&peer).round_trip_time;
         let is_distant = self.lock_state().link_table.is_distant(&peer);
         // A box far from a congested relay sees no sign of it.
         let mut backoff = policy.backoff;
@@ -112,7 +114,7 @@ impl Mesh {
                 RetryStep::FailAfter(RESPONSE_TIMEOUT)
             }
         };
-        let transport = self.transport();
+        let transport = &self.transport;
         let is_distant_sample = is_distant
             && policy.attempt_count == 1
             && self.lock_state().reconciler.gate().is_open();
@@ -126,7 +128,7 @@ impl Mesh {
         } else if policy.is_immediate {
             transport.acquire_permit(None, Priority::Immediate).await
         } else if matches!(request, Request::Get { .. })
-            && self.get_members().len() < MIN_CONGESTING_MEMBER_COUNT
+            && self.get_members().len() < LARGE_MESH_MEMBER_COUNT
         {
             // Its round trips pace a download. Gaps would leave three quarters of a slow link unused.
             transport.acquire_permit(None, Priority::Immediate).await
@@ -148,13 +150,14 @@ impl Mesh {
     }
 
     /// Sends `request` once, unless congestion lasts.
-    pub(super) fn send_request(&self, peer: NodeId, request: &Request) {
-        let (mesh, payload) = (self.clone(), encode_message(request));
-        self.inner.platform.spawn(async move {
-            if mesh.transport().pace_first_contact(peer).await
-                && let Some(permit) = mesh.try_acquire_permit(peer).await
+    pub(super) fn send_request(self: &Arc<Self>, peer: NodeId, request: &Request) {
+        let (replica, payload) = (self.clone(), encode_message(request));
+        self.platform.spawn(async move {
+            if replica.transport.pace_first_contact(peer).await
+                && let Some(permit) = replica.try_acquire_permit(peer).await
             {
-                mesh.transport()
+                replica
+                    .transport
                     .send_with_permit(peer, Service::Records, &payload, permit);
             }
         });
@@ -163,7 +166,7 @@ impl Mesh {
     /// Sends `request` once, as soon as congestion allows.
     pub(super) async fn send_expedited(&self, peer: NodeId, request: &Request) {
         let (transport, priority) = (
-            self.transport(),
+            &self.transport,
             self.select_background_priority(&peer, true),
         );
         let permit = transport.acquire_permit(Some(&peer), priority).await;
@@ -191,7 +194,7 @@ impl Mesh {
             PERMIT_TIMEOUT
         };
         let permit = self
-            .transport()
+            .transport
             .acquire_permit(Some(&peer), self.select_background_priority(&peer, false));
         tokio::time::timeout(timeout, permit).await.ok()
     }

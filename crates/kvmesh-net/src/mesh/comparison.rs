@@ -1,6 +1,7 @@
 //! Compares the digests of the log and of the records with one peer. Equal boxes exchange two small
 //! packets, and a box answers even before it has caught up.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_control::protocol::{CompareResponse, Digests, Request};
@@ -9,14 +10,24 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_records::SetKind;
 use tokio::time::{Instant, sleep};
 
+use super::broadcast::Broadcaster;
 use super::calls::RetryPolicy;
-use super::handle::Mesh;
+use super::membership::OwnMembership;
+use super::replica::RecordReplica;
+use crate::log::Log;
 
 /// A starting peer usually serves its members within a round of its search.
 const GATE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_GATE_POLL_COUNT: usize = 4;
 
-impl Mesh {
+pub(super) struct Comparer {
+    pub replica: Arc<RecordReplica>,
+    pub log: Log,
+    pub membership: Arc<OwnMembership>,
+    pub broadcaster: Broadcaster,
+}
+
+impl Comparer {
     /// The machines then pull the differences. Returns `None` if `peer` is silent.
     pub(super) async fn compare_with(
         &self,
@@ -25,7 +36,7 @@ impl Mesh {
         policy: RetryPolicy,
     ) -> Option<()> {
         let digests = self.request_digests(peer, last_set, policy).await?;
-        let state = &mut *self.lock_state();
+        let state = &mut *self.replica.lock_state();
         state
             .sync
             .handle_digests(peer, &digests, true, Instant::now());
@@ -44,12 +55,18 @@ impl Mesh {
         for _ in 0..MAX_GATE_POLL_COUNT {
             let digests = self.request_digests(peer, last_set, policy).await?;
             for (set, digest) in std::iter::zip(SetKind::ALL, &digests) {
-                if !self.lock_state().sync.has_had_digest(set, *digest) {
-                    self.pull_set(peer, set, Some(policy)).await?;
+                if !self.replica.lock_state().sync.has_had_digest(set, *digest) {
+                    self.replica.pull_set(peer, set, Some(policy)).await?;
                 }
                 match set {
-                    SetKind::Closures => self.lock_state().reconcile(Message::HasRevocations(peer)),
-                    SetKind::Members => self.lock_state().reconcile(Message::HasMembers(peer)),
+                    SetKind::Closures => self
+                        .replica
+                        .lock_state()
+                        .reconcile(Message::HasRevocations(peer)),
+                    SetKind::Members => self
+                        .replica
+                        .lock_state()
+                        .reconcile(Message::HasMembers(peer)),
                     _ => {}
                 }
             }
@@ -61,7 +78,7 @@ impl Mesh {
         None
     }
 
-    pub(super) async fn run_comparison(self, peer: NodeId, purpose: Purpose) {
+    pub(super) async fn run_comparison(self: Arc<Self>, peer: NodeId, purpose: Purpose) {
         let policy = RetryPolicy::PROBE.with_urgency(purpose != Purpose::Sync);
         let last_set = match purpose {
             Purpose::Revocations => SetKind::Closures,
@@ -69,13 +86,14 @@ impl Mesh {
             Purpose::Sync => SetKind::MemberRecords,
         };
         if self.compare_with(peer, last_set, policy).await.is_some() {
-            self.lock_state().periodic_packet_count += u64::from(purpose == Purpose::Periodic);
+            self.replica.lock_state().periodic_packet_count +=
+                u64::from(purpose == Purpose::Periodic);
         }
     }
 
     /// Returns the last set to compare. While membership records arrive, the lists differ without any being lost.
     fn begin_periodic_comparison(&self) -> SetKind {
-        let state = &mut *self.lock_state();
+        let state = &mut *self.replica.lock_state();
         state.periodic_packet_count += 1;
         let digest = state.records.digests()[SetKind::Members as usize];
         let is_stable = std::mem::replace(&mut state.compared_member_digest, digest) == digest;
@@ -85,9 +103,23 @@ impl Mesh {
         }
     }
 
+    /// `peer` has restarted or is reachable again.
+    pub(super) fn handle_recovery(&self, peer: NodeId) {
+        // In a congested mesh, running peers seem to recover all the time.
+        let is_congested = self.replica.transport.is_congested();
+        let mut state = self.replica.lock_state();
+        state.schedule_sync(&peer);
+        if !is_congested {
+            state.reconcile(Message::Recovered(peer));
+        }
+    }
+
     /// Compares all sets over a new or a failed link.
-    pub(super) async fn sync_link(self, peer: NodeId, is_up: bool) {
-        let policy = match (is_up, self.lock_state().link_table.is_redundant(&peer)) {
+    pub(super) async fn sync_link(self: Arc<Self>, peer: NodeId, is_up: bool) {
+        let policy = match (
+            is_up,
+            self.replica.lock_state().link_table.is_redundant(&peer),
+        ) {
             (false, _) => RetryPolicy::PROBE,
             (true, true) => RetryPolicy::REDUNDANT,
             (true, false) => RetryPolicy::NORMAL,
@@ -95,7 +127,7 @@ impl Mesh {
         let result = self
             .compare_with(peer, SetKind::MemberRecords, policy)
             .await;
-        let mut state = self.lock_state();
+        let mut state = self.replica.lock_state();
         if let Some(link) = state.link_table.links.get_mut(&peer) {
             link.is_syncing = false;
         }
@@ -113,16 +145,19 @@ impl Mesh {
         policy: RetryPolicy,
     ) -> Option<Vec<u64>> {
         let digests = self.create_digests(peer, last_set);
-        let is_selected = self.lock_state().link_table.is_selected(&peer);
+        let is_selected = self.replica.lock_state().link_table.is_selected(&peer);
         let request = Request::Compare {
             is_selected,
             last_set,
             digests,
         };
-        let response: CompareResponse = self.call_peer(peer, &request, policy).await?;
-        self.record_observed_address(peer, response.observed_address);
+        let response: CompareResponse = self.replica.call_peer(peer, &request, policy).await?;
+        self.membership
+            .record_observed_address(peer, response.observed_address);
         if !response.is_starting {
-            self.lock_state().reconcile(Message::Responded(peer));
+            self.replica
+                .lock_state()
+                .reconcile(Message::Responded(peer));
         }
         self.receive_digests(peer, last_set, &response.digests);
         Some(response.digests.records)
@@ -136,8 +171,8 @@ impl Mesh {
     ) -> CompareResponse {
         self.receive_digests(peer, last_set, digests);
         let response_digests = self.create_digests(peer, last_set);
-        let observed_address = self.transport().get_peer_address(&peer);
-        let (state, now) = (&mut *self.lock_state(), Instant::now());
+        let observed_address = self.replica.transport.get_peer_address(&peer);
+        let (state, now) = (&mut *self.replica.lock_state(), Instant::now());
         state
             .sync
             .handle_digests(peer, &digests.records, false, now);
@@ -157,8 +192,8 @@ impl Mesh {
     }
 
     fn create_digests(&self, peer: NodeId, last_set: SetKind) -> Digests {
-        let log = self.log().create_summary(peer);
-        let state = &mut *self.lock_state();
+        let log = self.log.create_summary(peer);
+        let state = &mut *self.replica.lock_state();
         let last_set = match last_set.is_revoking() || state.admit_exchange(&peer) {
             true => last_set,
             false => SetKind::Closures,
@@ -168,8 +203,8 @@ impl Mesh {
     }
 
     fn receive_digests(&self, peer: NodeId, last_set: SetKind, digests: &Digests) {
-        self.log().handle_summary(peer, &digests.log);
-        let mut state = self.lock_state();
+        self.log.handle_summary(peer, &digests.log);
+        let mut state = self.replica.lock_state();
         let own_digests = state.records.digests();
         let is_equal = (digests.records).starts_with(&own_digests[..=SetKind::Closures as usize]);
         state.reconcile(match is_equal {
@@ -184,7 +219,7 @@ impl Mesh {
         let offers_tree = state.may_serve_records(&peer) && !state.link_table.is_distant(&peer);
         drop(state);
         if offers_tree {
-            self.offer_tree(peer);
+            self.broadcaster.offer_tree(peer);
         }
     }
 }

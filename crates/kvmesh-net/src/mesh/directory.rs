@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kvmesh_control::links::iter_successors;
+use kvmesh_control::links::{LARGE_MESH_MEMBER_COUNT, iter_successors};
 use kvmesh_control::reconcile::{Message, select_direct_peers};
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
@@ -14,7 +14,6 @@ use kvmesh_records::{Certificate, MAX_MEMBER_COUNT, Member, is_invitation_full, 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::handle::MIN_CONGESTING_MEMBER_COUNT;
 use super::state::State;
 use crate::log::MemberDirectory;
 use crate::transport::{PeerDirectory, Service};
@@ -94,7 +93,7 @@ impl PeerDirectory for Mutex<State> {
 
     fn list_breaker_neighbors(&self) -> Option<Vec<NodeId>> {
         let state = self.lock();
-        (state.records.members().len() >= MIN_CONGESTING_MEMBER_COUNT)
+        (state.records.members().len() >= LARGE_MESH_MEMBER_COUNT)
             .then(|| state.link_table.nearby_peers().to_vec())
     }
 

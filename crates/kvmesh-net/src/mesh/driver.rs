@@ -1,6 +1,7 @@
 //! The driver: passes the time and the transport's events to the state machines, and starts the
 //! requests and saves that are due.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_control::peers::PeerChange;
@@ -15,8 +16,12 @@ use rand::seq::IteratorRandom;
 use tokio::time::Instant;
 
 use super::calls::RetryPolicy;
-use super::handle::Mesh;
+use super::comparison::Comparer;
+use super::membership::OwnMembership;
+use super::persistence::RecordStore;
+use super::replica::RecordReplica;
 use super::state::State;
+use crate::log::Log;
 
 /// How often a box compares all records with one link. It delivers the advertisements and the
 /// evidence that all pushes failed to deliver.
@@ -33,18 +38,26 @@ enum Action {
     Save,
 }
 
-impl Mesh {
+pub(super) struct Driver {
+    pub replica: Arc<RecordReplica>,
+    pub log: Log,
+    pub membership: Arc<OwnMembership>,
+    pub comparer: Arc<Comparer>,
+    pub store: Arc<RecordStore>,
+}
+
+impl Driver {
     pub(super) async fn run_driver(self) {
-        let wakeup = self.lock_state().driver_wakeup.clone();
-        let mut peer_changes = self.transport().peers().subscribe();
-        let mut resumptions = self.transport().subscribe_to_resumptions();
+        let wakeup = self.replica.lock_state().driver_wakeup.clone();
+        let mut peer_changes = self.replica.transport.peers().subscribe();
+        let mut resumptions = self.replica.transport.subscribe_to_resumptions();
         let mut repair_time =
-            Instant::now() + add_jitter(REPAIR_INTERVAL, &mut self.lock_state().rng);
+            Instant::now() + add_jitter(REPAIR_INTERVAL, &mut self.replica.lock_state().rng);
         loop {
-            self.log().refresh_members();
+            self.log.refresh_members();
             self.run_reconciler();
             let (actions, deadline) = {
-                let (state, now) = (&mut *self.lock_state(), Instant::now());
+                let (state, now) = (&mut *self.replica.lock_state(), Instant::now());
                 if repair_time <= now {
                     repair_time = now + add_jitter(REPAIR_INTERVAL, &mut state.rng);
                     schedule_repair(state);
@@ -71,7 +84,7 @@ impl Mesh {
                 Ok(()) = resumptions.changed() => self.handle_resumption(),
                 Some(change) = peer_changes.recv() => {
                     if let PeerChange::Recovered(peer) = change {
-                        self.report_peer_recovered(peer);
+                        self.comparer.handle_recovery(peer);
                     }
                 }
                 _ = tokio::time::timeout_at(deadline, wakeup.notified()) => {}
@@ -80,7 +93,7 @@ impl Mesh {
     }
 
     fn run_reconciler(&self) {
-        let transport = self.transport();
+        let transport = &self.replica.transport;
         let has_outage = transport.had_channel_outage(OUTAGE_RECOVERY_TIME);
         let channel = ChannelState {
             is_congested: has_outage || transport.is_congested(),
@@ -90,8 +103,8 @@ impl Mesh {
         };
         // It takes only the lock of the congestion state.
         let get_loss_timeout = |peer: &NodeId| transport.get_loss_timeout(peer);
-        let log_digest = u128::from_le_bytes(self.log().get_digest()) as u64;
-        let state = &mut *self.lock_state();
+        let log_digest = u128::from_le_bytes(self.log.get_digest()) as u64;
+        let state = &mut *self.replica.lock_state();
         for message in state.sync.take_completions() {
             state.handle_message(message);
         }
@@ -104,38 +117,46 @@ impl Mesh {
 
     /// The links stopped pushing during a pause, and would retry only minutes later.
     fn handle_resumption(&self) {
-        self.expect_congestion();
-        let mut state = self.lock_state();
+        self.replica.expect_congestion();
+        let mut state = self.replica.lock_state();
         state.sync_all_links();
         state.reconcile(Message::Resumed);
         state.currency.record_resumption();
     }
 
     fn start_action(&self, action: Action) {
-        let (mesh, platform) = (self.clone(), &self.inner.platform);
+        let (replica, platform) = (&self.replica, &self.replica.platform);
+        let get_currency = || replica.lock_state().currency.clone();
         match action {
-            Action::Transmit(set, transmit) => platform.spawn(mesh.run_transmit(set, transmit)),
-            Action::Unlink(peer) => self.send_request(peer, &Request::Unlink),
-            Action::SyncLink { peer, is_up } => platform.spawn(mesh.sync_link(peer, is_up)),
+            Action::Transmit(set, transmit) => {
+                platform.spawn(replica.clone().run_transmit(set, transmit));
+            }
+            Action::Unlink(peer) => replica.send_request(peer, &Request::Unlink),
+            Action::SyncLink { peer, is_up } => {
+                platform.spawn(self.comparer.clone().sync_link(peer, is_up));
+            }
             Action::Reconcile(reconcile::Action::Compare(peer, purpose)) => {
-                platform.spawn(mesh.run_comparison(peer, purpose));
+                platform.spawn(self.comparer.clone().run_comparison(peer, purpose));
             }
             Action::Reconcile(reconcile::Action::ExchangeAddresses(peer)) => {
-                platform
-                    .spawn(async move { _ = mesh.request_join(peer, RetryPolicy::NORMAL).await });
+                let membership = self.membership.clone();
+                platform.spawn(async move {
+                    _ = membership.request_join(peer, RetryPolicy::NORMAL).await
+                });
             }
             Action::Reconcile(reconcile::Action::ReportIsolation) => {
-                self.currency()
-                    .update_tracker(CurrencyTracker::record_outage);
+                get_currency().update_tracker(CurrencyTracker::record_outage);
             }
             Action::Reconcile(reconcile::Action::ReportReconnection) => {
-                self.currency()
-                    .update_tracker(CurrencyTracker::record_reconnection);
+                get_currency().update_tracker(CurrencyTracker::record_reconnection);
                 // The peers have given up on their links, and push nothing over them.
-                self.lock_state().sync_all_links();
+                replica.lock_state().sync_all_links();
             }
-            Action::Disconnect(peer) => self.transport().disconnect_peer(&peer),
-            Action::Save => platform.spawn(async move { mesh.flush().await }),
+            Action::Disconnect(peer) => replica.transport.disconnect_peer(&peer),
+            Action::Save => {
+                let store = self.store.clone();
+                platform.spawn(async move { store.flush().await });
+            }
         }
     }
 }

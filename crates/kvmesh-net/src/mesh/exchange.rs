@@ -17,7 +17,7 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
 use super::calls::RetryPolicy;
-use super::handle::Mesh;
+use super::replica::RecordReplica;
 use crate::pull::{PullSource, download_listing, fetch_items};
 
 pub const DOWNLOAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -35,7 +35,7 @@ const RUNNING_PEER_PERIOD: Duration = Duration::from_secs(30);
 
 /// One set of one peer.
 struct RecordSource<'a> {
-    mesh: &'a Mesh,
+    replica: &'a RecordReplica,
     peer: NodeId,
     set: SetKind,
     /// `None` for a pull that no command and no join waits for.
@@ -48,13 +48,13 @@ struct RecordSource<'a> {
 impl RecordSource<'_> {
     async fn call<T: serde::de::DeserializeOwned>(&mut self, request: &Request) -> Option<T> {
         let policy = self.policy.unwrap_or_else(|| self.select_policy(request));
-        let response = self.mesh.call_peer(self.peer, request, policy).await;
+        let response = self.replica.call_peer(self.peer, request, policy).await;
         self.has_timed_out |= response.is_none();
         response
     }
 
     fn select_policy(&self, request: &Request) -> RetryPolicy {
-        let state = &mut *self.mesh.lock_state();
+        let state = &mut *self.replica.lock_state();
         let has_synced_peer = state.reconciler.gate().has_synced_peer();
         let is_large_record = matches!(request, Request::Get { offset, .. } if *offset as usize > MAX_CHUNK_BYTES / 2);
         if self.set == SetKind::Revocations && !has_synced_peer {
@@ -74,8 +74,8 @@ impl RecordSource<'_> {
     fn complete_closure(&self, id: RecordId, prefix: &[u8]) -> Option<Bytes> {
         (self.set == SetKind::Closures && prefix.len() <= MAX_CHUNK_BYTES).then_some(())?;
         let (size_bytes, record_prefix) = decode_prefix::<Option<usize>>(prefix)?;
-        let candidates = ClosureCandidates::find(&self.mesh.lock_state().records, size_bytes?)?;
-        let closure = candidates.complete_record(&self.mesh.operator_key(), id, record_prefix)?;
+        let candidates = ClosureCandidates::find(&self.replica.lock_state().records, size_bytes?)?;
+        let closure = candidates.complete_record(&self.replica.operator_key, id, record_prefix)?;
         Some(Bytes::from(encode(&Some(&closure.encoded))).slice(prefix.len()..))
     }
 }
@@ -89,7 +89,7 @@ impl PullSource for RecordSource<'_> {
         listing: &Listing<RecordId>,
         range: IdRange,
     ) -> (Vec<RecordId>, Vec<IdRange>) {
-        let state = &mut *self.mesh.lock_state();
+        let state = &mut *self.replica.lock_state();
         let list_ids = |ids| state.records.list_ids(self.set, ids);
         let (ids, mut ranges) = listing.compare(&list_ids, range);
         if let Listing::Ids(listed_ids) = listing {
@@ -103,7 +103,7 @@ impl PullSource for RecordSource<'_> {
     }
 
     fn retain_missing(&mut self, ids: &mut Vec<RecordId>) {
-        let state = self.mesh.lock_state();
+        let state = self.replica.lock_state();
         ids.retain(|id| state.needs_record(id));
     }
 
@@ -125,14 +125,14 @@ impl PullSource for RecordSource<'_> {
             offset: prefix.len() as u32,
         };
         let page = self.call(&request).await?;
-        let mut state = self.mesh.lock_state();
+        let mut state = self.replica.lock_state();
         (state.sync.get_machine(self.set)).record_progress(Instant::now().into_std());
         Some(page)
     }
 
     async fn accept_items(&mut self, items: &[(RecordId, Bytes)]) -> Option<usize> {
         let encodings: Vec<_> = items.iter().map(|(_, encoded)| encoded.clone()).collect();
-        let mut state = self.mesh.lock_state();
+        let mut state = self.replica.lock_state();
         let ids = state.receive_records(self.peer, &encodings.concat());
         ids.iter()
             .eq(items.iter().map(|(id, _)| id))
@@ -141,12 +141,12 @@ impl PullSource for RecordSource<'_> {
     }
 }
 
-impl Mesh {
+impl RecordReplica {
     pub(super) fn is_peer_running(&self, peer: &NodeId) -> bool {
-        (self.transport().peers().get_status(peer)).was_heard_within(RUNNING_PEER_PERIOD)
+        (self.transport.peers().get_status(peer)).was_heard_within(RUNNING_PEER_PERIOD)
     }
 
-    pub(super) async fn run_transmit(self, set: SetKind, transmit: Transmit<RecordId>) {
+    pub(super) async fn run_transmit(self: Arc<Self>, set: SetKind, transmit: Transmit<RecordId>) {
         let result = match transmit {
             Transmit::Push { peer, ref ids } => self.push_records(peer, set, ids).await,
             Transmit::List { peer } => self.pull_set(peer, set, None).await,
@@ -174,7 +174,7 @@ impl Mesh {
         policy: Option<RetryPolicy>,
     ) -> RecordSource<'_> {
         RecordSource {
-            mesh: self,
+            replica: self,
             peer,
             set,
             policy,
@@ -203,7 +203,12 @@ impl Mesh {
     }
 
     /// Sends small records inline. Otherwise `peer` gets their IDs, and downloads each from one link only.
-    async fn push_records(&self, peer: NodeId, set: SetKind, ids: &[RecordId]) -> Option<()> {
+    async fn push_records(
+        self: &Arc<Self>,
+        peer: NodeId,
+        set: SetKind,
+        ids: &[RecordId],
+    ) -> Option<()> {
         let (request, policy) = {
             let state = &mut *self.lock_state();
             let link = state.link_table.links.get(&peer);

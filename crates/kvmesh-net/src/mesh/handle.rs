@@ -1,6 +1,5 @@
 //! The handle through which the rest of a box reads and publishes records.
 
-use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,22 +9,24 @@ use kvmesh_control::reconcile::Message;
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_log::templates::PublishedTemplate;
-use kvmesh_platform::Platform;
 use kvmesh_records::{
-    Content, Member, MemberRecord, MemberTopic, MeshError, SetKind, Storage, Topic, Urgency,
+    Content, Member, MemberRecord, MemberTopic, MeshError, SetKind, Topic, Urgency,
 };
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::MutexGuard;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
+use super::broadcast::Broadcaster;
+use super::comparison::Comparer;
+use super::join::Joiner;
+use super::membership::OwnMembership;
+use super::persistence::RecordStore;
+use super::replica::RecordReplica;
 use super::state::{MeshChange, State};
 use crate::gateway::{Gateway, GatewayState};
 use crate::log::names::Names;
 use crate::log::{CurrencyMonitor, Log};
 use crate::transport::Transport;
-
-/// After a power cut, the syncs of this many boxes saturate the channel that the summaries need.
-pub const MIN_CONGESTING_MEMBER_COUNT: usize = 200;
 
 #[derive(Clone)]
 pub struct Mesh {
@@ -33,37 +34,24 @@ pub struct Mesh {
 }
 
 pub(super) struct Inner {
-    pub platform: Platform,
-    pub transport: Transport,
-    /// It locks `state`, so that is never held during a call into it.
+    pub replica: Arc<RecordReplica>,
     pub log: Log,
     pub names: Names,
     pub gateway: Arc<GatewayState>,
-    pub local_id: NodeId,
-    pub operator_key: PublicKey,
-    pub fingerprint: Mutex<Fingerprint>,
-    pub join_addresses: Vec<SocketAddr>,
-    /// Those at which this box has found itself.
-    pub own_join_addresses: Mutex<BTreeSet<SocketAddr>>,
-    /// The transport locks it too, so it is never held during a call into the transport.
-    pub state: Arc<Mutex<State>>,
-    pub storage: tokio::sync::Mutex<Storage>,
+    pub membership: Arc<OwnMembership>,
+    pub comparer: Arc<Comparer>,
+    pub joiner: Arc<Joiner>,
+    pub store: Arc<RecordStore>,
+    pub broadcaster: Broadcaster,
 }
 
 impl Mesh {
-    /// Many boxes may start or resume at once.
-    pub(super) fn expect_congestion(&self) {
-        if self.get_members().len() >= MIN_CONGESTING_MEMBER_COUNT {
-            self.transport().expect_congestion();
-        }
-    }
-
     pub(super) fn lock_state(&self) -> MutexGuard<'_, State> {
-        self.inner.state.lock()
+        self.inner.replica.lock_state()
     }
 
     pub fn transport(&self) -> &Transport {
-        &self.inner.transport
+        &self.inner.replica.transport
     }
 
     pub fn currency(&self) -> CurrencyMonitor {
@@ -86,27 +74,25 @@ impl Mesh {
     }
 
     pub fn local_id(&self) -> NodeId {
-        self.inner.local_id
+        self.inner.replica.local_id
     }
 
     /// Replaces that of [`MeshConfig`](super::MeshConfig), for a mesh that started before its model.
     pub fn set_fingerprint(&self, fingerprint: Fingerprint) {
-        if std::mem::replace(&mut *self.inner.fingerprint.lock(), fingerprint) != fingerprint {
-            self.publish_membership(None);
-        }
+        self.inner.membership.set_fingerprint(fingerprint);
     }
 
     pub fn operator_key(&self) -> PublicKey {
-        self.inner.operator_key
+        self.inner.replica.operator_key
     }
 
     /// The members that are not revoked, this box included, in ID order. Cheap to call.
     pub fn get_members(&self) -> Arc<[Arc<Member>]> {
-        self.lock_state().records.get_member_list()
+        self.inner.replica.get_members()
     }
 
     pub fn get_member(&self, id: &NodeId) -> Option<Arc<Member>> {
-        self.lock_state().records.members().get(id).cloned()
+        self.inner.replica.get_member(id)
     }
 
     pub fn is_revoked(&self, id: &NodeId) -> bool {
@@ -151,7 +137,7 @@ impl Mesh {
         body: Bytes,
         urgency: Urgency,
     ) -> Result<(), MeshError> {
-        let may_withhold = self.may_withhold_records();
+        let may_withhold = self.inner.broadcaster.may_withhold_records();
         self.lock_state().publish(
             Topic::Member(topic),
             slot.into(),
@@ -159,6 +145,24 @@ impl Mesh {
             urgency,
             may_withhold,
         )
+    }
+
+    /// Call after publishing this box's advertisement `slot`. While the packet budget of a large mesh
+    /// is exhausted, those with the highest `priority` are broadcast first. The default is 0.
+    pub fn set_advertisement_priority(&self, slot: u16, priority: u16) {
+        self.inner
+            .broadcaster
+            .set_advertisement_priority(slot, priority);
+    }
+
+    /// The next box on the tree's path to the batcher. `None` on the batcher, and before the first batch.
+    pub fn get_upstream_peer(&self) -> Option<NodeId> {
+        self.inner.broadcaster.get_upstream_peer()
+    }
+
+    /// Whether the mesh is too small for batches, and so has no tree.
+    pub fn floods_advertisements(&self) -> bool {
+        self.inner.broadcaster.floods_advertisements()
     }
 
     pub fn subscribe(&self) -> mpsc::UnboundedReceiver<MeshChange> {
@@ -216,13 +220,7 @@ impl Mesh {
 
     /// Tells the mesh that `peer` restarted or is reachable again, so it may have missed records.
     pub fn report_peer_recovered(&self, peer: NodeId) {
-        // In a congested mesh, running peers seem to recover all the time.
-        let is_congested = self.transport().is_congested();
-        let mut state = self.lock_state();
-        state.schedule_sync(&peer);
-        if !is_congested {
-            state.reconcile(Message::Recovered(peer));
-        }
+        self.inner.comparer.handle_recovery(peer);
     }
 
     /// Tells the mesh that `peer` is looking for neighbors. Until it has some, its few distant links
@@ -231,10 +229,14 @@ impl Mesh {
         self.lock_state().reconcile(Message::Contact(peer));
     }
 
+    /// Returns a join address whose box is unlisted, identifies itself and ignores this box. Its
+    /// mesh has then closed this box's invitation without it, or has another operator.
+    pub fn find_refusing_join_address(&self) -> Option<SocketAddr> {
+        self.inner.joiner.find_refusing_join_address()
+    }
+
     /// Writes state that is otherwise saved lazily.
     pub async fn flush(&self) {
-        if let Err(error) = self.save_records().await {
-            tracing::warn!(%error, "cannot save the mesh records");
-        }
+        self.inner.store.flush().await;
     }
 }

@@ -1,27 +1,29 @@
-//! Publishes this box's membership record, and joins through an address.
+//! Joins the mesh through an address.
 
-use std::collections::BTreeSet;
-use std::net::{IpAddr, SocketAddr};
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kvmesh_control::backoff::Backoff;
-use kvmesh_control::protocol::{JoinResponse, Request};
 use kvmesh_control::reconcile::Message;
-use kvmesh_core::codec::encode;
 use kvmesh_core::identity::NodeId;
 use kvmesh_platform::timing::add_jitter;
-use kvmesh_records::{MembershipBody, SetKind, Topic, Urgency};
+use kvmesh_records::SetKind;
+use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 
 use super::calls::RetryPolicy;
+use super::comparison::Comparer;
 use super::exchange::DOWNLOAD_POLL_INTERVAL;
-use super::handle::Mesh;
 use super::join_schedule::JoinSchedule;
-use super::state::State;
-use crate::transport::{Identification, PROTOCOL_VERSION, PathLoad};
+use super::membership::OwnMembership;
+use super::replica::RecordReplica;
+use crate::log::Log;
+use crate::transport::{Identification, PathLoad};
 
 /// In a larger mesh, most members are distant, and no neighbors.
 pub const MAX_SMALL_MESH_MEMBER_COUNT: usize = 25;
@@ -45,64 +47,34 @@ const SAMPLE_TIMEOUT: Duration = Duration::from_millis(1500);
 const FIRST_LINK_TIMEOUT: Duration = Duration::from_secs(12);
 const ISOLATION_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
-impl Mesh {
-    /// Lists this box. One that listens on all interfaces lists the address that peers observe.
-    /// `observation` is a peer and the address that it reports.
-    pub(super) fn publish_membership(&self, observation: Option<(NodeId, SocketAddr)>) {
-        let mut address = self.inner.platform.socket.local_address();
-        let mut state = self.lock_state();
-        if address.ip().is_unspecified() {
-            let listed_ip = (state.records.members().get(&state.local_id))
-                .map_or(address.ip(), |member| member.address.ip().to_canonical());
-            address.set_ip(observation.map_or(listed_ip, |(peer, observed)| {
-                select_ip(&mut state, listed_ip, peer, observed.ip().to_canonical())
-            }));
-        }
-        let certificate = state.own_records.credentials.certificate.clone();
-        let body = MembershipBody {
-            certificate,
-            address,
-            fingerprint: *self.inner.fingerprint.lock(),
-            protocol_version: PROTOCOL_VERSION,
-        };
-        if let Err(error) = state.publish(
-            Topic::Membership,
-            0,
-            encode(&body).into(),
-            Urgency::Normal,
-            false,
-        ) {
-            tracing::warn!(%error, "this box is revoked, or its invitation is closed");
-        }
-    }
+pub(super) struct Joiner {
+    pub replica: Arc<RecordReplica>,
+    pub log: Log,
+    pub membership: Arc<OwnMembership>,
+    pub comparer: Arc<Comparer>,
+    pub join_addresses: Vec<SocketAddr>,
+    /// Those at which this box has found itself.
+    pub own_join_addresses: Mutex<BTreeSet<SocketAddr>>,
+    /// By join address: how often its box has recently identified itself, and then ignored this one.
+    pub refusal_counts: Mutex<BTreeMap<SocketAddr, u32>>,
+}
 
-    /// Notes the `address` from which `peer` hears this box.
-    pub(super) fn record_observed_address(&self, peer: NodeId, address: Option<SocketAddr>) {
-        let listed_address = self
-            .get_member(&self.local_id())
-            .map(|member| member.address);
-        if let Some((listed, observed)) = listed_address.zip(address)
-            && (listed.ip() != observed.ip() || self.lock_state().unconfirmed_address.is_some())
-        {
-            self.publish_membership(Some((peer, observed)));
-        }
-    }
-
+impl Joiner {
     /// Tries the join addresses in turn whenever the box has no working link.
-    pub(super) async fn run_join_loop(self) {
+    pub(super) async fn run_join_loop(self: Arc<Self>) {
         let mut failure_count = 0;
         let mut has_joined = false;
         let mut schedule = None;
-        let mut untried_addresses = BTreeSet::from_iter(&self.inner.join_addresses);
+        let mut untried_addresses = BTreeSet::from_iter(&self.join_addresses);
         // A dual-stack box lists the family over which it joins, and by default boxes use only IPv4.
-        let mut addresses = self.inner.join_addresses.clone();
+        let mut addresses = self.join_addresses.clone();
         addresses.sort_by_key(SocketAddr::is_ipv6);
         let (mut has_ipv6_response, mut needs_ipv4_retry) =
             (false, addresses.iter().any(SocketAddr::is_ipv4));
         for address in addresses.into_iter().cycle() {
             // After the loss of its state, a box knows three members, which may all be down.
             let is_unconnected = !has_joined && {
-                let state = self.lock_state();
+                let state = self.replica.lock_state();
                 // A box that restarts during its join may have a neighbor that is as unconnected.
                 let has_few_members = state.records.members().len() <= MAX_SMALL_MESH_MEMBER_COUNT;
                 (!state.has_synced && (has_few_members || !state.link_table.has_nearby_peers()))
@@ -110,7 +82,7 @@ impl Mesh {
                         && !state.reconciler.gate().is_open())
             };
             let is_overdue = is_unconnected && {
-                let state = self.lock_state();
+                let state = self.replica.lock_state();
                 state.reconciler.gate().start_time().elapsed() > FIRST_LINK_TIMEOUT
                     || state.reconciler.contact().is_isolated()
             };
@@ -125,14 +97,14 @@ impl Mesh {
                 let schedule = schedule.get_or_insert_with(JoinSchedule::new);
                 let identification = self.run_identify_round(address, schedule).await;
                 let has_found_peer =
-                    identification.is_some_and(|found| found.id != self.local_id());
+                    identification.is_some_and(|found| found.id != self.replica.local_id);
                 needs_ipv4_retry &= !(has_ipv6_response && address.is_ipv4());
                 if let Some(found) = identification.filter(|_| has_found_peer)
                     && address.is_ipv6()
                     && needs_ipv4_retry
                 {
                     // The join may succeed through another box, and this one would then be sent IPv6.
-                    self.transport().discard_suggested_address(&found.id);
+                    self.replica.transport.discard_suggested_address(&found.id);
                     // The peer may have started after the last attempt over IPv4.
                     has_ipv6_response = true;
                     continue;
@@ -142,7 +114,7 @@ impl Mesh {
                     if !untried_addresses.is_empty() {
                         continue;
                     }
-                    self.lock_state().reconcile(Message::FoundedMesh);
+                    self.replica.lock_state().reconcile(Message::FoundedMesh);
                 }
                 let Some(identification) = identification else {
                     continue;
@@ -155,19 +127,25 @@ impl Mesh {
                     Backoff::JOIN.compute_interval(failure_count - 1)
                 }
             };
-            let delay = add_jitter(delay, &mut self.lock_state().rng);
+            let delay = add_jitter(delay, &mut self.replica.lock_state().rng);
             sleep(delay).await;
         }
     }
 
     /// Whether this box is at a join address, and has yet to join through another.
     fn may_be_first_box(&self) -> bool {
-        let is_at_join_address = !self.inner.own_join_addresses.lock().is_empty();
-        is_at_join_address && self.lock_state().reconciler.gate().is_join_pending()
+        let is_at_join_address = !self.own_join_addresses.lock().is_empty();
+        is_at_join_address
+            && self
+                .replica
+                .lock_state()
+                .reconciler
+                .gate()
+                .is_join_pending()
     }
 
     fn has_lost_links(&self) -> bool {
-        let state = self.lock_state();
+        let state = self.replica.lock_state();
         let is_selection_pending =
             state.link_table.links.is_empty() && state.records.members().len() > 1;
         !is_selection_pending && !state.link_table.has_working_link()
@@ -179,14 +157,15 @@ impl Mesh {
         schedule: &mut JoinSchedule,
     ) -> Option<Identification> {
         // A box that lists more members has other paths to try.
-        let needs_probes = self.get_members().len() <= MAX_SMALL_MESH_MEMBER_COUNT;
-        let round = schedule.plan_round(needs_probes, &mut self.lock_state().rng);
+        let needs_probes = self.replica.get_members().len() <= MAX_SMALL_MESH_MEMBER_COUNT;
+        let round = schedule.plan_round(needs_probes, &mut self.replica.lock_state().rng);
         let identification = self
-            .transport()
+            .replica
+            .transport
             .identify_on_schedule(address, round)
             .await?;
-        if identification.id == self.local_id() {
-            self.inner.own_join_addresses.lock().insert(address);
+        if identification.id == self.replica.local_id {
+            self.own_join_addresses.lock().insert(address);
         } else {
             schedule.record_identification(&identification);
         }
@@ -199,10 +178,10 @@ impl Mesh {
         mut identification: Identification,
         schedule: &mut JoinSchedule,
     ) -> Option<()> {
-        if identification.id == self.local_id() {
+        if identification.id == self.replica.local_id {
             return None;
         }
-        self.lock_state().is_joining = true;
+        self.replica.lock_state().is_joining = true;
         let result = loop {
             tokio::select! {
                 biased;
@@ -213,7 +192,7 @@ impl Mesh {
             }
         };
         {
-            let mut state = self.lock_state();
+            let mut state = self.replica.lock_state();
             state.is_joining = false;
             state.select_links_now();
         }
@@ -224,7 +203,8 @@ impl Mesh {
             )
             .await;
             // The copy count may have been too low.
-            (self.transport().is_congested() || self.lock_state().has_synced).then_some(())?;
+            (self.replica.transport.is_congested() || self.replica.lock_state().has_synced)
+                .then_some(())?;
         }
         result
     }
@@ -236,30 +216,32 @@ impl Mesh {
         let download_records = async {
             // While the list grows, a member with a better path is delivering it.
             let mut member_count = 0;
-            while member_count < self.get_members().len() {
-                member_count = self.get_members().len();
+            while member_count < self.replica.get_members().len() {
+                member_count = self.replica.get_members().len();
                 sleep(LOSSY_SYNC_DELAY).await;
             }
-            if self.lock_state().has_synced {
+            if self.replica.lock_state().has_synced {
                 return;
             }
             let _repetition = self
-                .transport()
+                .replica
+                .transport
                 .repeat_packets(address, identification.copy_count);
             loop {
-                let is_complete = self.log().download_all_from(peer).await.is_some()
+                let is_complete = self.log.download_all_from(peer).await.is_some()
                     && self
+                        .comparer
                         .sync_with_peer(peer, SetKind::MemberRecords, RetryPolicy::REPEATED)
                         .await
                         .is_some();
-                if is_complete || !self.is_peer_running(&peer) {
+                if is_complete || !self.replica.is_peer_running(&peer) {
                     return;
                 }
                 sleep(DOWNLOAD_POLL_INTERVAL).await;
             }
         };
         let wait_for_congestion = async {
-            while !self.transport().is_congested() {
+            while !self.replica.transport.is_congested() {
                 sleep(DOWNLOAD_POLL_INTERVAL).await;
             }
         };
@@ -277,27 +259,36 @@ impl Mesh {
             path_load,
             ..
         } = identification;
-        self.lock_state().has_lossy_join_path |= copy_count > 1;
+        self.replica.lock_state().has_lossy_join_path |= copy_count > 1;
         if copy_count > 1 {
             // After a failure, the path is measured again, because the copies may have congested it.
             (self.fetch_revocations_with_copies(address, peer, copy_count)).await?;
             // The copies end before any download. Those of one closure would use up the peer's limit.
-            let _repetition = self.transport().repeat_packets(address, copy_count);
-            self.request_join(peer, RetryPolicy::REPEATED).await?;
+            let _repetition = self.replica.transport.repeat_packets(address, copy_count);
+            self.membership
+                .request_join(peer, RetryPolicy::REPEATED)
+                .await?;
         } else {
             if path_load != PathLoad::Overloaded {
-                self.lock_state().reconcile(Message::Identified(peer));
+                self.replica
+                    .lock_state()
+                    .reconcile(Message::Identified(peer));
             }
             let mut result = None;
             for _ in 0..JOIN_CALL_COUNT {
                 if result.is_none() {
-                    result = self.request_join(peer, RetryPolicy::NORMAL).await;
+                    result = self
+                        .membership
+                        .request_join(peer, RetryPolicy::NORMAL)
+                        .await;
                 }
             }
             result?;
         }
-        self.lock_state().reconcile(Message::Joined(peer));
-        self.lock_state().reconcile(Message::Responded(peer));
+        self.replica.lock_state().reconcile(Message::Joined(peer));
+        self.replica
+            .lock_state()
+            .reconcile(Message::Responded(peer));
         self.sample_members(peer, path_load).await;
         Some(())
     }
@@ -309,13 +300,16 @@ impl Mesh {
         peer: NodeId,
         copy_count: u8,
     ) -> Option<()> {
-        let repetition = self.transport().repeat_packets(address, copy_count);
-        let fetch = |policy| self.pull_set(peer, SetKind::Revocations, Some(policy));
+        let repetition = self.replica.transport.repeat_packets(address, copy_count);
+        let fetch = |policy| {
+            self.replica
+                .pull_set(peer, SetKind::Revocations, Some(policy))
+        };
         if copy_count < MIN_PERSISTENT_COPY_COUNT {
             if let Ok(result) = timeout(MEASURED_COPY_TIMEOUT, fetch(RetryPolicy::REPEATED)).await {
                 return result;
             }
-            if self.transport().is_congested() {
+            if self.replica.transport.is_congested() {
                 return fetch(RetryPolicy::REPEATED).await;
             }
         }
@@ -332,11 +326,11 @@ impl Mesh {
     ) -> Identification {
         let mut delay = FIRST_REIDENTIFICATION_DELAY;
         sleep(delay).await;
-        while current.copy_count == 1 && !self.lock_state().reconciler.has_respondent() {
+        while current.copy_count == 1 && !self.replica.lock_state().reconciler.has_respondent() {
             let Some(next) = self.run_identify_round(address, schedule).await else {
                 continue;
             };
-            if next.copy_count > 1 || ![current.id, self.local_id()].contains(&next.id) {
+            if next.copy_count > 1 || ![current.id, self.replica.local_id].contains(&next.id) {
                 return next;
             }
             // A response without copies says nothing about loss, and on a lossy path the next is rare.
@@ -350,15 +344,17 @@ impl Mesh {
 
     /// Measures a few members. The member list is large, so a near source for it saves airtime.
     async fn sample_members(&self, join_peer: NodeId, path_load: PathLoad) {
-        let mut asked_peers = vec![self.local_id(), join_peer];
+        let mut asked_peers = vec![self.replica.local_id, join_peer];
         for _ in 0..SAMPLE_ROUND_COUNT {
-            let members = self.get_members();
+            let members = self.replica.get_members();
             let new_peers = members
                 .iter()
                 .map(|member| member.id)
                 .filter(|id| !asked_peers.contains(id));
-            let peers = new_peers.sample(&mut self.lock_state().rng, PEERS_PER_SAMPLE_ROUND);
-            let request_join = |peer: &NodeId| self.request_join(*peer, RetryPolicy::NORMAL);
+            let peers =
+                new_peers.sample(&mut self.replica.lock_state().rng, PEERS_PER_SAMPLE_ROUND);
+            let request_join =
+                |peer: &NodeId| self.membership.request_join(*peer, RetryPolicy::NORMAL);
             let calls: FuturesUnordered<_> = peers.iter().map(request_join).collect();
             let mut responses = calls.filter_map(std::future::ready);
             responses.next().await;
@@ -371,53 +367,4 @@ impl Mesh {
             asked_peers.extend(peers);
         }
     }
-
-    /// Exchanges a few membership records with `peer`, which also measures the round trip.
-    pub(super) async fn request_join(&self, peer: NodeId, policy: RetryPolicy) -> Option<()> {
-        let get_own_record = || {
-            let state = self.lock_state();
-            let record = state.records.get_membership_record(state.local_id)?;
-            Some(record.encoded.clone())
-        };
-        // The first response can give this box its address, without which `peer` lists it uselessly.
-        for _ in 0..2 {
-            let record = get_own_record()?;
-            let request = Request::Join {
-                record: record.clone(),
-            };
-            let response: JoinResponse = self.call_peer(peer, &request, policy).await?;
-            self.publish_membership(Some(peer).zip(response.observed_address));
-            self.lock_state().receive_records(peer, &response.records);
-            if get_own_record()? == record {
-                break;
-            }
-        }
-        Some(())
-    }
-}
-
-/// A usable address changes on the reports of two peers, so that one cannot make a box unreachable.
-/// A box that reaches only one peer is unreachable already, and finds no second one without it.
-fn select_ip(state: &mut State, listed_ip: IpAddr, peer: NodeId, observed_ip: IpAddr) -> IpAddr {
-    let get_rank = |ip: IpAddr| (!ip.is_unspecified(), !ip.is_loopback());
-    let earlier_report = state.unconfirmed_address.take();
-    if observed_ip == listed_ip || get_rank(observed_ip) < get_rank(listed_ip) {
-        return listed_ip;
-    }
-    if get_rank(observed_ip) > get_rank(listed_ip)
-        || state.records.members().len() <= 2
-        || state.reconciler.has_only_one_peer()
-        || earlier_report.is_some_and(|(other, ip)| other != peer && ip == observed_ip)
-    {
-        return observed_ip;
-    }
-    state.unconfirmed_address = Some((peer, observed_ip));
-    let other_links =
-        (state.link_table.links.iter()).filter(|(id, link)| **id != peer && link.is_up());
-    if earlier_report.is_none()
-        && let Some(other_peer) = other_links.map(|(id, _)| *id).choose(&mut state.rng)
-    {
-        state.schedule_sync(&other_peer);
-    }
-    listed_ip
 }

@@ -2,20 +2,19 @@
 //! See journal/bugs/W2-split-mesh.md.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_control::backoff::Backoff;
 use kvmesh_control::links::iter_successors;
 use kvmesh_core::identity::NodeId;
-use kvmesh_platform::timing::add_jitter;
 use kvmesh_records::SetKind;
 use rand::RngExt;
 use tokio::time::sleep;
 
 use super::calls::RetryPolicy;
 use super::exchange::DOWNLOAD_POLL_INTERVAL;
-use super::handle::Mesh;
-use super::join::MAX_SMALL_MESH_MEMBER_COUNT;
+use super::join::{Joiner, MAX_SMALL_MESH_MEMBER_COUNT};
 use crate::transport::IdentifySchedule;
 
 /// A listed box can be replaced at its address, so the mesh as a whole asks again this often.
@@ -33,25 +32,26 @@ const SCHEDULE: IdentifySchedule = IdentifySchedule {
     probe_count: 0,
 };
 
-impl Mesh {
+impl Joiner {
     /// Joins the box at the join address `address` whenever it is no listed member.
-    pub(super) async fn watch_join_address(self, address: SocketAddr) {
+    pub(super) async fn watch_join_address(self: Arc<Self>, address: SocketAddr) {
         let mut failure_count = 0;
         loop {
             // Few boxes have a join address, so they need not yield to the size of the mesh.
-            let factor = if self.inner.own_join_addresses.lock().is_empty() {
-                (self.get_members().len()).div_ceil(MAX_SMALL_MESH_MEMBER_COUNT)
+            let factor = if self.own_join_addresses.lock().is_empty() {
+                (self.replica.get_members().len()).div_ceil(MAX_SMALL_MESH_MEMBER_COUNT)
             } else {
                 1
             };
             let interval = Backoff::JOIN.compute_interval(failure_count);
-            self.sleep_with_jitter(interval * factor.max(1) as u32)
+            self.replica
+                .sleep_with_jitter(interval * factor.max(1) as u32)
                 .await;
             // Until the first sync, the join loop contacts the join addresses.
-            if !self.lock_state().has_synced || self.is_catching_up() {
+            if !self.replica.lock_state().has_synced || self.replica.lock_state().is_catching_up() {
                 continue;
             }
-            if self.inner.own_join_addresses.lock().contains(&address) {
+            if self.own_join_addresses.lock().contains(&address) {
                 return;
             }
             let Some(peer) = self.merge_through(address).await else {
@@ -59,15 +59,13 @@ impl Mesh {
                 continue;
             };
             failure_count = 0;
-            self.lock_state().refusal_counts.remove(&address);
+            self.refusal_counts.lock().remove(&address);
             self.wait_for_recheck(address, peer).await;
         }
     }
 
-    /// Returns a join address whose box is unlisted, identifies itself and ignores this box. Its
-    /// mesh has then closed this box's invitation without it, or has another operator.
     pub fn find_refusing_join_address(&self) -> Option<SocketAddr> {
-        (self.lock_state().refusal_counts.iter())
+        (self.refusal_counts.lock().iter())
             .find_map(|(address, count)| (*count >= MIN_REFUSAL_COUNT).then_some(*address))
     }
 
@@ -75,13 +73,13 @@ impl Mesh {
     /// building has yet to find.
     pub(super) async fn wait_for_first_merge(&self) {
         let is_unsynced = || {
-            let state = self.lock_state();
+            let state = self.replica.lock_state();
             !state.has_synced
                 && state.reconciler.gate().start_time().elapsed() < FIRST_MERGE_TIMEOUT
         };
-        if self.inner.own_join_addresses.lock().is_empty()
-            || !self.log().read(|register| register.is_empty())
-            || self.lock_state().records.has_revocations()
+        if self.own_join_addresses.lock().is_empty()
+            || !self.log.read(|register| register.is_empty())
+            || self.replica.lock_state().records.has_revocations()
         {
             return;
         }
@@ -93,17 +91,17 @@ impl Mesh {
     /// The wait is memoryless, so that the rate of the whole mesh is constant from a common start on.
     /// The predecessor of `peer` does not leave a silent `peer` to chance.
     async fn wait_for_recheck(&self, address: SocketAddr, peer: NodeId) {
-        let transport = self.transport();
+        let transport = &self.replica.transport;
         loop {
-            self.sleep_with_jitter(RECHECK_INTERVAL).await;
+            self.replica.sleep_with_jitter(RECHECK_INTERVAL).await;
             if (transport.peers().get_status(&peer)).was_heard_within(2 * RECHECK_INTERVAL)
                 && transport.get_peer_address(&peer) == Some(address)
             {
                 continue;
             }
-            let members = self.get_members();
-            if iter_successors(&members, self.local_id()).next() == Some(peer)
-                || (self.lock_state().rng).random_ratio(1, members.len().max(1) as u32)
+            let members = self.replica.get_members();
+            if iter_successors(&members, self.replica.local_id).next() == Some(peer)
+                || (self.replica.lock_state().rng).random_ratio(1, members.len().max(1) as u32)
             {
                 return;
             }
@@ -113,29 +111,35 @@ impl Mesh {
     /// Returns the box at `address`, unless a merge with it is still due.
     async fn merge_through(&self, address: SocketAddr) -> Option<NodeId> {
         let add_refusals = |difference: i32| {
-            let mut state = self.lock_state();
-            let count = state.refusal_counts.entry(address).or_default();
+            let mut counts = self.refusal_counts.lock();
+            let count = counts.entry(address).or_default();
             *count = MAX_REFUSAL_COUNT.min(count.saturating_add_signed(difference));
         };
-        self.lock_state().periodic_packet_count += 1;
-        let identify = self.transport().identify_on_schedule(address, SCHEDULE);
+        self.replica.lock_state().periodic_packet_count += 1;
+        let identify = self
+            .replica
+            .transport
+            .identify_on_schedule(address, SCHEDULE);
         let Some(peer) = identify.await.map(|identification| identification.id) else {
             add_refusals(-1);
             return None;
         };
-        self.lock_state().periodic_packet_count += 1;
+        self.replica.lock_state().periodic_packet_count += 1;
         // Over IPv6, a dual-stack `peer` would be told that address, and list it instead.
         if address.is_ipv6()
-            && (self.get_member(&peer)).is_some_and(|member| member.address.is_ipv4())
+            && (self.replica.get_member(&peer)).is_some_and(|member| member.address.is_ipv4())
         {
-            self.transport().discard_suggested_address(&peer);
+            self.replica.transport.discard_suggested_address(&peer);
         }
-        let is_excluded =
-            || self.is_revoked(&peer) || self.lock_state().excluded_peers.contains(&peer);
-        if peer == self.local_id() {
-            self.inner.own_join_addresses.lock().insert(address);
-        } else if self.get_member(&peer).is_none() && !is_excluded() {
+        let is_excluded = || {
+            let state = self.replica.lock_state();
+            state.records.is_revoked(&peer) || state.excluded_peers.contains(&peer)
+        };
+        if peer == self.replica.local_id {
+            self.own_join_addresses.lock().insert(address);
+        } else if self.replica.get_member(&peer).is_none() && !is_excluded() {
             if (self
+                .comparer
                 .sync_with_peer(peer, SetKind::Closures, RetryPolicy::NORMAL)
                 .await)
                 .is_none()
@@ -143,15 +147,13 @@ impl Mesh {
                 add_refusals((!is_excluded()).into());
                 return None;
             }
-            self.request_join(peer, RetryPolicy::NORMAL).await?;
-            self.sync_with_peer(peer, SetKind::MemberRecords, RetryPolicy::NORMAL)
+            self.membership
+                .request_join(peer, RetryPolicy::NORMAL)
+                .await?;
+            self.comparer
+                .sync_with_peer(peer, SetKind::MemberRecords, RetryPolicy::NORMAL)
                 .await?;
         }
         Some(peer)
-    }
-
-    pub(super) async fn sleep_with_jitter(&self, interval: Duration) {
-        let delay = add_jitter(interval, &mut self.lock_state().rng);
-        sleep(delay).await;
     }
 }

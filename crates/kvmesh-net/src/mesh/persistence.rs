@@ -9,21 +9,28 @@ use kvmesh_control::backoff::Backoff;
 use kvmesh_log::legacy::import_records;
 use kvmesh_platform::timing::advance_deadline;
 use kvmesh_platform::{Disk, retry_until_success};
-use kvmesh_records::{Record, format_segment_path};
+use kvmesh_records::{Record, Storage, format_segment_path};
 use tokio::time::Instant;
 
-use super::handle::Mesh;
+use super::replica::RecordReplica;
+use crate::log::Log;
 
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
-impl Mesh {
+pub(super) struct RecordStore {
+    pub replica: Arc<RecordReplica>,
+    pub log: Log,
+    pub storage: tokio::sync::Mutex<Storage>,
+}
+
+impl RecordStore {
     /// Moves the templates and names of releases up to 0.7.0 from `stored_records` into the log.
     /// They stay in their segments until the log has them on flash.
-    pub(super) fn import_old_records(&self, stored_records: &[Arc<Record>]) {
+    pub(super) fn import_old_records(self: &Arc<Self>, stored_records: &[Arc<Record>]) {
         let (mut entries, mut blobs) = (Vec::new(), Vec::new());
         let mut records = BTreeMap::new();
         for record in stored_records {
-            match import_records(&self.operator_key(), [record]) {
+            match import_records(&self.replica.operator_key, [record]) {
                 Ok((new_entries, new_blobs)) if !new_entries.is_empty() => {
                     entries.extend(new_entries);
                     blobs.extend(new_blobs);
@@ -37,17 +44,17 @@ impl Mesh {
             return;
         }
         let record_ids: BTreeSet<_> = records.keys().copied().collect();
-        self.lock_state().unimported_records.extend(records);
+        self.replica.lock_state().unimported_records.extend(records);
         let entry_ids: Vec<_> = entries.iter().map(|entry| entry.id()).collect();
-        self.log().import_entries(entries, &blobs);
-        let mesh = self.clone();
-        self.inner.platform.spawn(async move {
-            let save = || mesh.log().save_entries(entry_ids.clone());
+        self.log.import_entries(entries, &blobs);
+        let store = self.clone();
+        self.replica.platform.spawn(async move {
+            let save = || store.log.save_entries(entry_ids.clone());
             retry_until_success("save the imported records", save).await;
             // Otherwise every start would import them again, and withdrawn texts would stay on flash.
-            let mut storage = mesh.inner.storage.lock().await;
+            let mut storage = store.storage.lock().await;
             storage.expire_segments(&record_ids);
-            let mut state = mesh.lock_state();
+            let mut state = store.replica.lock_state();
             state
                 .unimported_records
                 .retain(|id, _| !record_ids.contains(id));
@@ -55,11 +62,17 @@ impl Mesh {
         });
     }
 
+    pub async fn flush(&self) {
+        if let Err(error) = self.save_records().await {
+            tracing::warn!(%error, "cannot save the mesh records");
+        }
+    }
+
     /// Writes all unsaved records to flash. After a failure, a retry is scheduled.
     pub(super) async fn save_records(&self) -> io::Result<()> {
-        let mut storage = self.inner.storage.lock().await;
+        let mut storage = self.storage.lock().await;
         let (replaced_indices, records) = {
-            let state = self.lock_state();
+            let state = self.replica.lock_state();
             if state.unsaved_ids.is_empty() {
                 return Ok(());
             }
@@ -77,18 +90,22 @@ impl Mesh {
             records.extend(state.unsaved_ids.iter().filter_map(get_current));
             (replaced_indices, records)
         };
-        let disk = &*self.inner.platform.disk;
+        let disk = &*self.replica.platform.disk;
         let result = async {
-            let credentials = self.lock_state().own_records.get_unsaved_credentials();
+            let credentials = self
+                .replica
+                .lock_state()
+                .own_records
+                .get_unsaved_credentials();
             if let Some(credentials) = credentials {
                 credentials.save(disk).await?;
-                (self.lock_state().own_records).mark_credentials_saved(&credentials);
+                (self.replica.lock_state().own_records).mark_credentials_saved(&credentials);
             }
             storage
                 .save(disk, records.clone(), &replaced_indices)
                 .await?;
-            let seeds =
-                (storage.seed_members).plan_update(&self.lock_state().records, self.local_id());
+            let seeds = (storage.seed_members)
+                .plan_update(&self.replica.lock_state().records, self.replica.local_id);
             if let Some(seeds) = seeds {
                 seeds.save(disk).await?;
                 storage.seed_members = seeds;
@@ -96,7 +113,7 @@ impl Mesh {
             Ok(())
         }
         .await;
-        let mut state = self.lock_state();
+        let mut state = self.replica.lock_state();
         if result.is_ok() {
             for record in records {
                 state.unsaved_ids.remove(&record.id);
@@ -112,15 +129,15 @@ impl Mesh {
     }
 
     /// A segment may hold the last copy of a confirmed change, so a read error must not hide it.
-    pub(super) async fn retry_unread_segments(self) {
-        let mut indexes = std::mem::take(&mut self.inner.storage.lock().await.unread_indexes);
+    pub(super) async fn retry_unread_segments(self: Arc<Self>) {
+        let mut indexes = std::mem::take(&mut self.storage.lock().await.unread_indexes);
         let mut retry_count = 0;
         while !indexes.is_empty() {
             tokio::time::sleep(Backoff::SEGMENT_READ.compute_interval(retry_count)).await;
             retry_count += 1;
             for index in std::mem::take(&mut indexes) {
                 let Ok(content) = self
-                    .inner
+                    .replica
                     .platform
                     .disk
                     .read(&format_segment_path(index))
@@ -130,16 +147,16 @@ impl Mesh {
                     continue;
                 };
                 // A compaction must not see the segment before its records are current.
-                let mut storage = self.inner.storage.lock().await;
-                let mut records = storage.add_segment(index, &content, &self.operator_key());
+                let mut storage = self.storage.lock().await;
+                let mut records = storage.add_segment(index, &content, &self.replica.operator_key);
                 records.sort_by_key(|record| record.header.key);
                 let encoded: Vec<u8> = records
                     .iter()
                     .flat_map(|record| record.encoded.clone())
                     .collect();
                 self.import_old_records(&records);
-                let mut state = self.lock_state();
-                state.receive_records(self.local_id(), &encoded);
+                let mut state = self.replica.lock_state();
+                state.receive_records(self.replica.local_id, &encoded);
             }
         }
     }

@@ -1,5 +1,7 @@
 //! Answers peers' requests.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use kvmesh_control::protocol::{
     JoinResponse, ListResponse, MAX_CHUNK_BYTES, MAX_RANGE_COUNT, Request, decode_message,
@@ -13,14 +15,22 @@ use kvmesh_records::{RecordId, SetKind};
 use rand::seq::IndexedRandom;
 use tokio::sync::mpsc;
 
-use super::handle::Mesh;
+use super::broadcast::Broadcaster;
+use super::comparison::Comparer;
+use super::replica::RecordReplica;
 use super::state::State;
 use crate::transport::Datagram;
 
 /// With the longest labels, three membership records fit in one datagram.
 const JOIN_SAMPLE_COUNT: usize = 3;
 
-impl Mesh {
+pub(super) struct RecordServer {
+    pub replica: Arc<RecordReplica>,
+    pub comparer: Arc<Comparer>,
+    pub broadcaster: Broadcaster,
+}
+
+impl RecordServer {
     pub(super) async fn serve_requests(self, mut datagrams: mpsc::Receiver<Datagram>) {
         while let Some(Datagram {
             peer,
@@ -41,17 +51,17 @@ impl Mesh {
     /// A request that the gate refuses has no response, which `peer` would take for an empty set.
     fn handle_request(&self, peer: NodeId, request: Request) -> Option<Vec<u8>> {
         if !matches!(request, Request::Compare { .. }) {
-            self.lock_state().sync_if_recovered(&peer);
+            self.replica.lock_state().sync_if_recovered(&peer);
         }
         // A download can take minutes in a congested mesh, which a revocation cannot wait for.
         if matches!(request, Request::Join { .. } | Request::Get { .. }) {
-            self.lock_state().reconcile(Message::Contact(peer));
+            self.replica.lock_state().reconcile(Message::Contact(peer));
         }
         Some(match request {
             Request::Join { record } => {
-                let observed_address = self.transport().get_peer_address(&peer);
+                let observed_address = self.replica.transport.get_peer_address(&peer);
                 let records = self.sample_membership_records(peer);
-                self.lock_state().receive_records(peer, &record);
+                self.replica.lock_state().receive_records(peer, &record);
                 encode_message(&JoinResponse {
                     observed_address,
                     records,
@@ -62,13 +72,13 @@ impl Mesh {
                 set,
                 offer,
             } => {
-                let mut state = self.lock_state();
+                let mut state = self.replica.lock_state();
                 state.record_link_use(peer, is_selected);
                 state.receive_offer(peer, set, offer);
                 encode_message(&())
             }
             Request::Unlink => {
-                (self.lock_state().link_table).set_selected_by_peer(peer, false);
+                (self.replica.lock_state().link_table).set_selected_by_peer(peer, false);
                 encode_message(&())
             }
             Request::Compare {
@@ -76,31 +86,37 @@ impl Mesh {
                 last_set,
                 digests,
             } => {
-                (self.lock_state().link_table).set_selected_by_peer(peer, is_selected);
-                encode_message(&self.answer_comparison(peer, last_set, &digests))
+                (self.replica.lock_state().link_table).set_selected_by_peer(peer, is_selected);
+                encode_message(&self.comparer.answer_comparison(peer, last_set, &digests))
             }
-            Request::List { set, ranges } => {
-                encode_message(&list_ranges(&mut self.lock_state(), &peer, set, &ranges)?)
-            }
-            Request::Get { ids, offset } => {
-                encode_message(&read_page(&mut self.lock_state(), &peer, &ids, offset)?)
-            }
+            Request::List { set, ranges } => encode_message(&list_ranges(
+                &mut self.replica.lock_state(),
+                &peer,
+                set,
+                &ranges,
+            )?),
+            Request::Get { ids, offset } => encode_message(&read_page(
+                &mut self.replica.lock_state(),
+                &peer,
+                &ids,
+                offset,
+            )?),
             Request::Confirm { set, ids } => {
-                let mut state = self.lock_state();
+                let mut state = self.replica.lock_state();
                 let is_saved =
                     |id| state.records.get_by_id(id).is_some() && !state.unsaved_ids.contains(id);
                 let are_saved = ids.iter().all(is_saved);
                 state.receive_offer(peer, set, Offer::Ids(ids));
                 encode_message(&are_saved)
             }
-            Request::Broadcast(request) => self.handle_broadcast_request(peer, request),
+            Request::Broadcast(request) => self.broadcaster.handle_broadcast_request(peer, request),
         })
     }
 
     /// Returns the records of this box and of a few members other than `joining_peer`. Boxes that
     /// join at the same time could otherwise learn only of each other, and form a separate mesh.
     fn sample_membership_records(&self, joining_peer: NodeId) -> Bytes {
-        let state = &mut *self.lock_state();
+        let state = &mut *self.replica.lock_state();
         let members = state.records.get_member_list();
         let local_id = state.local_id;
         let sample_count = if state.may_serve_records(&joining_peer) {

@@ -7,7 +7,16 @@ use kvmesh_records::{MeshError, Storage};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::address_search::AddressSearch;
+use super::broadcast::Broadcaster;
+use super::comparison::Comparer;
+use super::driver::Driver;
 use super::handle::{Inner, Mesh};
+use super::join::Joiner;
+use super::membership::OwnMembership;
+use super::persistence::RecordStore;
+use super::replica::RecordReplica;
+use super::server::RecordServer;
 use super::state::{MeshChange, MeshConfig, State};
 use crate::gateway::GatewayState;
 use crate::log::names::Names;
@@ -42,56 +51,119 @@ impl Mesh {
             credentials.zone(),
             stored_log,
         );
-        let inner = Inner {
-            names: Names::new(log.clone(), credentials.key_pair.clone()),
-            log,
-            gateway: GatewayState::new(boundary),
+        let replica = Arc::new(RecordReplica {
             platform: platform.clone(),
             transport,
             local_id,
             operator_key: credentials.operator,
-            fingerprint: config.fingerprint.into(),
-            join_addresses: config.join_addresses,
-            own_join_addresses: Mutex::default(),
-            state,
-            storage: storage.into(),
-        };
+            state: state.clone(),
+        });
+        let names = Names::new(log.clone(), credentials.key_pair.clone());
+        let gateway = GatewayState::new(boundary);
+        let inner = Inner::new(replica, log, names, gateway, storage, config);
         let mesh = Self {
             inner: Arc::new(inner),
         };
-        mesh.import_old_records(&records);
+        mesh.inner.store.import_old_records(&records);
         mesh.log().load_templates().await;
-        let state = mesh.inner.state.clone();
         let notify = move || {
             state
                 .lock()
                 .notify_subscribers(MeshChange::PublishedTemplates)
         };
         platform.spawn(mesh.log().clone().follow_templates(notify));
-        mesh.expect_congestion();
-        mesh.publish_membership(None);
-        mesh.lock_state().schedule_link_selection();
-        let datagrams = mesh.transport().receive_datagrams(Service::Records);
-        platform.spawn(mesh.clone().serve_requests(datagrams));
-        platform.spawn(mesh.clone().run_driver());
-        platform.spawn(mesh.clone().run_batcher());
-        platform.spawn(mesh.clone().submit_withheld_records());
-        platform.spawn(mesh.clone().run_join_loop());
-        for &address in &mesh.inner.join_addresses {
-            platform.spawn(mesh.clone().watch_join_address(address));
-        }
-        platform.spawn(mesh.clone().search_after_address_changes());
-        let currency_driver = CurrencyDriver {
-            log: mesh.log().clone(),
-            join_addresses: mesh.inner.join_addresses.clone(),
-        };
-        platform.spawn(currency_driver.run());
-        platform.spawn(mesh.clone().retry_unread_segments());
+        mesh.inner.start_tasks();
         mesh.gateway().start(platform);
         let key_source = mesh.clone();
         let collect_former_keys = Arc::new(move || key_source.collect_former_keys());
         mesh.log().refresh_members();
         mesh.names().start(collect_former_keys).await;
         Ok(mesh)
+    }
+}
+
+impl Inner {
+    fn new(
+        replica: Arc<RecordReplica>,
+        log: Log,
+        names: Names,
+        gateway: Arc<GatewayState>,
+        storage: Storage,
+        config: MeshConfig,
+    ) -> Self {
+        let broadcaster = Broadcaster {
+            replica: replica.clone(),
+        };
+        let membership = Arc::new(OwnMembership::new(replica.clone(), config.fingerprint));
+        let comparer = Arc::new(Comparer {
+            replica: replica.clone(),
+            log: log.clone(),
+            membership: membership.clone(),
+            broadcaster: broadcaster.clone(),
+        });
+        let joiner = Arc::new(Joiner {
+            replica: replica.clone(),
+            log: log.clone(),
+            membership: membership.clone(),
+            comparer: comparer.clone(),
+            join_addresses: config.join_addresses,
+            own_join_addresses: Mutex::default(),
+            refusal_counts: Mutex::default(),
+        });
+        let store = Arc::new(RecordStore {
+            replica: replica.clone(),
+            log: log.clone(),
+            storage: storage.into(),
+        });
+        Self {
+            replica,
+            log,
+            names,
+            gateway,
+            membership,
+            comparer,
+            joiner,
+            store,
+            broadcaster,
+        }
+    }
+
+    fn start_tasks(&self) {
+        let (replica, platform) = (&self.replica, &self.replica.platform);
+        replica.expect_congestion();
+        self.membership.publish_membership(None);
+        replica.lock_state().schedule_link_selection();
+        let server = RecordServer {
+            replica: replica.clone(),
+            comparer: self.comparer.clone(),
+            broadcaster: self.broadcaster.clone(),
+        };
+        platform
+            .spawn(server.serve_requests(replica.transport.receive_datagrams(Service::Records)));
+        let driver = Driver {
+            replica: replica.clone(),
+            log: self.log.clone(),
+            membership: self.membership.clone(),
+            comparer: self.comparer.clone(),
+            store: self.store.clone(),
+        };
+        platform.spawn(driver.run_driver());
+        platform.spawn(self.broadcaster.clone().run_batcher());
+        platform.spawn(self.broadcaster.clone().submit_withheld_records());
+        platform.spawn(self.joiner.clone().run_join_loop());
+        for &address in &self.joiner.join_addresses {
+            platform.spawn(self.joiner.clone().watch_join_address(address));
+        }
+        let address_search = AddressSearch {
+            replica: replica.clone(),
+            comparer: self.comparer.clone(),
+        };
+        platform.spawn(address_search.search_after_address_changes());
+        let currency_driver = CurrencyDriver {
+            log: self.log.clone(),
+            join_addresses: self.joiner.join_addresses.clone(),
+        };
+        platform.spawn(currency_driver.run());
+        platform.spawn(self.store.clone().retry_unread_segments());
     }
 }

@@ -1,7 +1,7 @@
 //! A box's records and links, and what follows from accepting a record. No I/O happens here.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -95,12 +95,8 @@ pub struct State {
     pub unlisted_peers: BTreeMap<NodeId, PublicKey>,
     /// The last peers whose certificate is of an invitation that was closed without them.
     pub excluded_peers: VecDeque<NodeId>,
-    /// By join address: how often its box has recently identified itself, and then ignored this one.
-    pub refusal_counts: BTreeMap<SocketAddr, u32>,
     deferred_records: VecDeque<Arc<Record>>,
     pub admission: Admission,
-    /// An address of this box that differs from the listed one, and the one peer that observed it.
-    pub unconfirmed_address: Option<(NodeId, IpAddr)>,
     pub broadcast: BroadcastState,
     pub zone_boundary: Arc<ZoneBoundary>,
 }
@@ -145,10 +141,8 @@ impl State {
             unlinked_peers: BTreeSet::new(),
             unlisted_peers: BTreeMap::new(),
             excluded_peers: VecDeque::new(),
-            refusal_counts: BTreeMap::new(),
             deferred_records: VecDeque::new(),
             admission: Admission::default(),
-            unconfirmed_address: None,
             broadcast: BroadcastState::default(),
         }
     }

@@ -36,7 +36,7 @@ impl Mesh {
         let mut is_checked = true;
         if !is_known() && currency.is_current() {
             let wait_for_changes = async {
-                self.wait_for_first_merge().await;
+                self.inner.joiner.wait_for_first_merge().await;
                 let has_quorum_set = !log.get_active_sets().sets.is_empty();
                 // If the box was not current, a quorum read has just ended.
                 (!was_current && has_quorum_set)

@@ -128,7 +128,7 @@ impl Mesh {
         Response::Snapshot {
             operator: self.operator_key(),
             zone: self.log().zone(),
-            join_addresses: self.inner.join_addresses.clone(),
+            join_addresses: self.inner.joiner.join_addresses.clone(),
             members_view: self.export_view(),
             entries,
             missing_blobs,
@@ -175,6 +175,8 @@ impl Mesh {
         let sync_with = |peer| async move {
             if peer != self.local_id()
                 && self
+                    .inner
+                    .comparer
                     .sync_with_peer(peer, SetKind::Members, RetryPolicy::QUORUM)
                     .await
                     .is_none()
@@ -182,7 +184,10 @@ impl Mesh {
                 // Without a third box, a restarted peer serves only its own membership record.
                 let box_count = self.get_members().len().saturating_sub(excluded_ids.len());
                 (!excluded_ids.is_empty() && box_count < MIN_COPY_COUNT).then_some(())?;
-                self.request_join(peer, RetryPolicy::QUORUM).await?;
+                self.inner
+                    .membership
+                    .request_join(peer, RetryPolicy::QUORUM)
+                    .await?;
             }
             Some(PeerState::default())
         };
@@ -193,7 +198,11 @@ impl Mesh {
         if peer == self.local_id() {
             return Some(());
         }
-        (self.sync_with_peer(peer, SetKind::Closures, RetryPolicy::QUORUM)).await
+        (self
+            .inner
+            .comparer
+            .sync_with_peer(peer, SetKind::Closures, RetryPolicy::QUORUM))
+        .await
     }
 
     /// Resolves once this box and `peer` both have the revocations and closures of either.
@@ -255,7 +264,7 @@ impl Mesh {
             if peer != self.local_id() {
                 self.wait_until_saved(peer, records).await?;
             } else if !records.is_empty() {
-                self.save_records().await.ok()?;
+                self.inner.store.save_records().await.ok()?;
             }
             log.store_and_merge(peer, ids).await
         };

@@ -27,7 +27,7 @@ impl Mesh {
     /// record can arrive at any time.
     pub async fn publish_context_size(self, context_tokens: usize) {
         let mut changes = self.subscribe();
-        let disk = &*self.inner.platform.disk;
+        let disk = &*self.inner.replica.platform.disk;
         let keys = retry_until_success("read the former keys", || FormerKeys::load(disk)).await;
         let is_implied = context_tokens == IMPLIED_CONTEXT_TOKENS && keys.is_empty();
         let body = Bytes::from([BODY_PREFIX, &encode(&(context_tokens, keys))].concat());

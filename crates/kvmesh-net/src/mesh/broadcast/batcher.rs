@@ -10,11 +10,11 @@ use kvmesh_records::{MAX_RECORD_BYTES, Record, Urgency};
 use rand::RngExt;
 use tokio::time::{Instant, timeout};
 
+use super::Broadcaster;
 use super::batch::{Batch, CHUNK_BYTES, CompressedBatch, WINDOW_SIZE};
 use super::dictionary::concatenate_records;
 use super::relay::REPETITION_DELAY;
 use super::withheld::Entry;
-use crate::mesh::handle::Mesh;
 use crate::mesh::state::State;
 
 /// Of a batch without its records.
@@ -120,17 +120,17 @@ impl State {
     }
 }
 
-impl Mesh {
+impl Broadcaster {
     pub(in crate::mesh) async fn run_batcher(self) {
-        let wakeup = self.lock_state().broadcast.batcher_wakeup.clone();
+        let wakeup = self.replica.lock_state().broadcast.batcher_wakeup.clone();
         loop {
-            let direct_records = self.lock_state().select_direct_records();
+            let direct_records = self.replica.lock_state().select_direct_records();
             if !direct_records.is_empty() {
                 self.start_batch(&direct_records, false).await;
                 continue;
             }
             let (batch_delay, needs_repair_batch, tree_delay) = {
-                let mut state = self.lock_state();
+                let mut state = self.replica.lock_state();
                 state.prune_withheld_records();
                 (
                     state.compute_batch_delay(),
@@ -148,18 +148,18 @@ impl Mesh {
             } else if needs_repair_batch {
                 self.start_batch(&[], false).await;
             } else {
-                let records = self.lock_state().select_paced_records();
+                let records = self.replica.lock_state().select_paced_records();
                 self.start_batch(&records, true).await;
             }
         }
     }
 
     async fn start_batch(&self, records: &[Arc<Record>], is_paced: bool) {
-        if self.lock_state().broadcast.needs_tree() {
+        if self.replica.lock_state().broadcast.needs_tree() {
             self.build_tree();
         }
         let (id, batch) = {
-            let state = &mut *self.lock_state();
+            let state = &mut *self.replica.lock_state();
             let id: BatchId = state.rng.random();
             let broadcast = &mut state.broadcast;
             broadcast.reassembler.mark_completed(id);
@@ -186,7 +186,7 @@ impl Mesh {
             };
             (id, batch)
         };
-        let (dictionary_id, dictionary) = self.lock_state().create_dictionary();
+        let (dictionary_id, dictionary) = self.replica.lock_state().create_dictionary();
         let [plain, with_dictionary] = [(None, &[][..]), (Some(dictionary_id), &dictionary)].map(
             |(dictionary_id, dictionary)| CompressedBatch {
                 dictionary_id,
@@ -195,6 +195,6 @@ impl Mesh {
         );
         let compressed =
             std::cmp::min_by_key(plain, with_dictionary, CompressedBatch::count_chunks);
-        (self.accept_batch(self.local_id(), id, batch, compressed)).await;
+        (self.accept_batch(self.replica.local_id, id, batch, compressed)).await;
     }
 }

@@ -10,9 +10,9 @@ use kvmesh_platform::timing::add_jitter;
 use rand::RngExt;
 use tokio::time::{Instant, sleep};
 
+use super::Broadcaster;
 use super::tree::Tree;
 use crate::mesh::calls::RetryPolicy;
-use crate::mesh::handle::Mesh;
 use crate::mesh::state::State;
 
 /// With independent delays, the two ends of a link rarely both send an offer.
@@ -44,10 +44,10 @@ impl State {
     }
 }
 
-impl Mesh {
+impl Broadcaster {
     /// Starts a new tree from this box.
     pub(super) fn build_tree(&self) {
-        let mut state = self.lock_state();
+        let mut state = self.replica.lock_state();
         let previous_tree = state.broadcast.tree.as_ref();
         let epoch = Epoch {
             counter: previous_tree.map_or(0, |tree| tree.epoch.counter.wrapping_add(1)),
@@ -60,19 +60,23 @@ impl Mesh {
 
     /// Lets `peer` attach, in case it started or was cut off since the tree was built.
     pub(in crate::mesh) fn offer_tree(&self, peer: NodeId) {
-        let offer = (self.lock_state().broadcast.tree.as_ref())
+        let offer = (self.replica.lock_state().broadcast.tree.as_ref())
             .map(|tree| BroadcastRequest::OfferTree(tree.epoch, tree.get_status()));
         if let Some(offer) = offer {
-            let mesh = self.clone();
-            (self.inner.platform)
-                .spawn(async move { mesh.send_expedited(peer, &offer.into()).await });
+            let broadcaster = self.clone();
+            (self.replica.platform).spawn(async move {
+                broadcaster
+                    .replica
+                    .send_expedited(peer, &offer.into())
+                    .await
+            });
         }
     }
 
     fn schedule_tree_offers(&self, epoch: Epoch) {
-        let transport = self.transport();
+        let transport = &self.replica.transport;
         let is_congested = transport.is_congested() || transport.get_running_time() < START_PERIOD;
-        let state = &mut *self.lock_state();
+        let state = &mut *self.replica.lock_state();
         for &peer in state.link_table.links.keys() {
             let delay = if state.link_table.is_nearby(&peer) {
                 NEARBY_OFFER_DELAY
@@ -81,21 +85,22 @@ impl Mesh {
             } else {
                 DISTANT_OFFER_DELAY
             };
-            let (mesh, delay) = (self.clone(), add_jitter(delay, &mut state.rng));
-            self.inner.platform.spawn(async move {
+            let (broadcaster, delay) = (self.clone(), add_jitter(delay, &mut state.rng));
+            self.replica.platform.spawn(async move {
                 sleep(delay).await;
-                let needs_offer = (mesh.lock_state().get_tree(epoch)).is_some_and(|tree| {
-                    !tree.offering_peers.contains(&peer) && !tree.edges.contains_key(&peer)
-                });
+                let needs_offer =
+                    (broadcaster.replica.lock_state().get_tree(epoch)).is_some_and(|tree| {
+                        !tree.offering_peers.contains(&peer) && !tree.edges.contains_key(&peer)
+                    });
                 if needs_offer {
-                    mesh.offer_tree(peer);
+                    broadcaster.offer_tree(peer);
                 }
             });
         }
     }
 
     pub(super) fn receive_tree_offer(&self, peer: NodeId, epoch: Epoch, status: TreeStatus) {
-        let mut state = self.lock_state();
+        let mut state = self.replica.lock_state();
         // A joining box has only distant links, which its join needs. A later sync attaches it.
         if !state.has_synced && !state.link_table.has_nearby_peers() {
             return;
@@ -122,13 +127,16 @@ impl Mesh {
                 },
             );
             let request = BroadcastRequest::Attach(epoch, tree.get_status());
-            (self.inner.platform).spawn(self.clone().attach_to_parent(peer, epoch, request));
+            (self.replica.platform).spawn(self.clone().attach_to_parent(peer, epoch, request));
         }
     }
 
     async fn attach_to_parent(self, parent: NodeId, epoch: Epoch, request: BroadcastRequest) {
-        let is_attached = (self.call_peer(parent, &request.into(), RetryPolicy::EXPEDITED)).await;
-        let mut state = self.lock_state();
+        let is_attached = (self
+            .replica
+            .call_peer(parent, &request.into(), RetryPolicy::EXPEDITED))
+        .await;
+        let mut state = self.replica.lock_state();
         if is_attached != Some(true) {
             state.broadcast.tree.take_if(|tree| tree.epoch == epoch);
             return;
@@ -140,7 +148,7 @@ impl Mesh {
 
     /// Returns whether this box is in the tree `epoch`.
     pub(super) fn add_child(&self, peer: NodeId, epoch: Epoch, status: TreeStatus) -> bool {
-        let mut state = self.lock_state();
+        let mut state = self.replica.lock_state();
         let Some(tree) = state.get_tree(epoch) else {
             return false;
         };
@@ -152,7 +160,7 @@ impl Mesh {
                 .clone()
                 .filter(|batch| batch.is_in_flight())
             {
-                (self.inner.platform).spawn(self.clone().relay_batch(peer, epoch, batch));
+                (self.replica.platform).spawn(self.clone().relay_batch(peer, epoch, batch));
             }
         }
         true

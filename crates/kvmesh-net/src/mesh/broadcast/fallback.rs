@@ -10,8 +10,8 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_records::{RecordId, SetKind};
 use tokio::time::Instant;
 
+use super::Broadcaster;
 use super::tree::RelayedBatch;
-use crate::mesh::handle::Mesh;
 use crate::mesh::state::State;
 
 /// Longer than a batch takes to reach both ends of a nearby link.
@@ -35,10 +35,10 @@ impl State {
     }
 }
 
-impl Mesh {
+impl Broadcaster {
     pub(super) fn schedule_fallback_pushes(&self, batch: &Arc<RelayedBatch>) {
         if !batch.content.is_paced {
-            let (mut state, holders) = (self.lock_state(), batch.holders.lock());
+            let (mut state, holders) = (self.replica.lock_state(), batch.holders.lock());
             state.queue_urgent_pushes(&batch.record_ids, &holders);
         }
     }

@@ -17,3 +17,12 @@ pub mod state;
 mod submission;
 mod tree;
 mod withheld;
+
+use std::sync::Arc;
+
+use super::replica::RecordReplica;
+
+#[derive(Clone)]
+pub(super) struct Broadcaster {
+    pub replica: Arc<RecordReplica>,
+}

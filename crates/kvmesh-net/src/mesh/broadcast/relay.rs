@@ -13,11 +13,11 @@ use kvmesh_records::{Record, RecordId};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Broadcaster;
 use super::batch::{Batch, CHUNK_BYTES, CompressedBatch, WINDOW_SIZE};
 use super::fallback::compute_transit_time;
 use super::tree::RelayedBatch;
 use crate::mesh::calls::RetryPolicy;
-use crate::mesh::handle::Mesh;
 use crate::transport::Service;
 
 /// An unacknowledged batch is sent again after this time, unless a later one announced its records.
@@ -27,10 +27,9 @@ const FALLBACK_PACKET_COUNT: usize = 4;
 /// How long a batch waits for the download of the earlier records that it announces.
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(10);
 
-impl Mesh {
-    /// The next box on the tree's path to the batcher. `None` on the batcher, and before the first batch.
+impl Broadcaster {
     pub fn get_upstream_peer(&self) -> Option<NodeId> {
-        let state = self.lock_state();
+        let state = self.replica.lock_state();
         (state.broadcast.upstream_peer).filter(|peer| *peer != state.local_id)
     }
 
@@ -40,7 +39,7 @@ impl Mesh {
         chunk: Chunk,
         dictionary_id: Option<DictionaryId>,
     ) -> Option<ChunkResponse> {
-        let mut state = self.lock_state();
+        let mut state = self.replica.lock_state();
         let dictionary =
             dictionary_id.map_or(Some(Bytes::new()), |id| state.find_dictionary(id))?;
         let broadcast = &mut state.broadcast;
@@ -53,12 +52,15 @@ impl Mesh {
                 (broadcast.limiters.relay).spend((), compressed.count_chunks() as f64);
                 return None;
             };
-            let (mesh, has_lost_edges) = (self.clone(), tree.update_edge(peer, sender_status));
-            self.inner.platform.spawn(async move {
+            let (broadcaster, has_lost_edges) =
+                (self.clone(), tree.update_edge(peer, sender_status));
+            self.replica.platform.spawn(async move {
                 let source = batch.source;
-                mesh.accept_batch(peer, batch_id, batch, compressed).await;
+                broadcaster
+                    .accept_batch(peer, batch_id, batch, compressed)
+                    .await;
                 if has_lost_edges {
-                    mesh.report_broken_tree(source, epoch).await;
+                    broadcaster.report_broken_tree(source, epoch).await;
                 }
             });
         }
@@ -88,10 +90,10 @@ impl Mesh {
         });
         self.schedule_fallback_pushes(&relayed_batch);
         (self.download_missed_records(sender, &relayed_batch.content.announcements)).await;
-        if let Some(tree) = &mut self.lock_state().broadcast.tree {
+        if let Some(tree) = &mut self.replica.lock_state().broadcast.tree {
             for &peer in tree.edges.keys().filter(|peer| **peer != sender) {
                 let relay = (self.clone()).relay_batch(peer, tree.epoch, relayed_batch.clone());
-                self.inner.platform.spawn(relay);
+                self.replica.platform.spawn(relay);
             }
             tree.latest_batch = Some(relayed_batch);
         }
@@ -99,11 +101,11 @@ impl Mesh {
 
     fn store_batch(&self, sender: NodeId, batch: &Batch, chunk_count: usize) -> Vec<RecordId> {
         // While `records` is alive, `receive_records` does not verify them again.
-        let records: Vec<_> = Record::verify_all(&self.operator_key(), &batch.records)
+        let records: Vec<_> = Record::verify_all(&self.replica.operator_key, &batch.records)
             .map_while(Result::ok)
             .collect();
         let ids: Vec<_> = records.iter().map(|record| record.id).collect();
-        let mut state = self.lock_state();
+        let mut state = self.replica.lock_state();
         if sender != state.local_id {
             (state.broadcast.limiters.relay).spend((), chunk_count as f64);
         }
@@ -140,17 +142,25 @@ impl Mesh {
             .collect();
         let mut missing_ids = ids.clone();
         missing_ids.retain(|id| {
-            let state = self.lock_state();
+            let state = self.replica.lock_state();
             state.needs_record(id) || state.broadcast.awaits_batch(id)
         });
-        (self.lock_state().broadcast.withheld_records).begin_relay(&ids);
-        self.receive_announcements(sender, announcements);
-        let _ = timeout(DOWNLOAD_TIMEOUT, self.wait_for_downloads(&missing_ids)).await;
-        self.lock_state().broadcast.withheld_records.end_relay(&ids);
+        (self.replica.lock_state().broadcast.withheld_records).begin_relay(&ids);
+        self.replica.receive_announcements(sender, announcements);
+        let _ = timeout(
+            DOWNLOAD_TIMEOUT,
+            self.replica.wait_for_downloads(&missing_ids),
+        )
+        .await;
+        self.replica
+            .lock_state()
+            .broadcast
+            .withheld_records
+            .end_relay(&ids);
     }
 
     pub(super) async fn relay_batch(self, peer: NodeId, epoch: Epoch, batch: Arc<RelayedBatch>) {
-        let is_leaf = (self.lock_state().get_tree(epoch))
+        let is_leaf = (self.replica.lock_state().get_tree(epoch))
             .and_then(|tree| Some(tree.edges.get(&peer)?.is_leaf))
             .unwrap_or(true);
         let needs_response = batch.content.is_reliable
@@ -160,18 +170,18 @@ impl Mesh {
         let result = self.send_batch(peer, epoch, &batch, needs_response).await;
         if result.is_some() && needs_response {
             batch.holders.lock().insert(peer);
-            let mut state = self.lock_state();
+            let mut state = self.replica.lock_state();
             let machine = state
                 .sync
                 .get_machine(kvmesh_records::SetKind::MemberRecords);
             machine.handle_offer(peer, &batch.record_ids, |_| false);
         }
-        if result.is_none() && !is_leaf && self.lock_state().get_tree(epoch).is_some() {
+        if result.is_none() && !is_leaf && self.replica.lock_state().get_tree(epoch).is_some() {
             self.report_broken_tree(batch.content.source, epoch).await;
         }
         if !needs_response {
             sleep(REPETITION_DELAY).await;
-            let latest_id = (self.lock_state().get_tree(epoch))
+            let latest_id = (self.replica.lock_state().get_tree(epoch))
                 .and_then(|tree| Some(tree.latest_batch.as_ref()?.id));
             if latest_id == Some(batch.id) {
                 self.send_batch(peer, epoch, &batch, true).await;
@@ -187,7 +197,11 @@ impl Mesh {
         batch: &RelayedBatch,
         needs_response: bool,
     ) -> Option<()> {
-        self.lock_state().get_tree(epoch)?.edges.get(&peer)?;
+        self.replica
+            .lock_state()
+            .get_tree(epoch)?
+            .edges
+            .get(&peer)?;
         let mut compressed = batch.compressed.clone();
         if compressed.dictionary_id.is_some() {
             if self
@@ -216,8 +230,11 @@ impl Mesh {
         compressed: &CompressedBatch,
         needs_response: bool,
     ) -> Option<bool> {
-        self.lock_state().may_serve_records(&peer).then_some(())?;
-        let sender_status = self.lock_state().get_tree(epoch)?.get_status();
+        self.replica
+            .lock_state()
+            .may_serve_records(&peer)
+            .then_some(())?;
+        let sender_status = self.replica.lock_state().get_tree(epoch)?.get_status();
         let chunks = compressed.bytes.chunks(CHUNK_BYTES);
         let chunk_count = chunks.len() as u8;
         let mut requests: Vec<(u8, Request)> = (chunks.zip(0..chunk_count))
@@ -240,29 +257,30 @@ impl Mesh {
         {
             for (_, request) in leading {
                 if batch.content.is_paced {
-                    self.send_expedited(peer, request).await;
+                    self.replica.send_expedited(peer, request).await;
                 } else {
                     // The tree has no path around a busy box, so only the whole window waits for a permit.
-                    (self.transport()).send(peer, Service::Records, &encode_message(request));
+                    (self.replica.transport).send(peer, Service::Records, &encode_message(request));
                 }
             }
             if !needs_response {
-                self.send_expedited(peer, last).await;
+                self.replica.send_expedited(peer, last).await;
                 break;
             }
             let policy = RetryPolicy::EXPEDITED.with_urgency(!batch.content.is_paced);
             let Some(response) = self
+                .replica
                 .call_peer::<Option<ChunkResponse>>(peer, last, policy)
                 .await
             else {
-                self.lock_state().record_failure(&peer);
+                self.replica.lock_state().record_failure(&peer);
                 return None;
             };
-            self.lock_state().sync_if_recovered(&peer);
+            self.replica.lock_state().sync_if_recovered(&peer);
             let Some(response) = response else {
                 return Some(false);
             };
-            if (self.lock_state().get_tree(epoch)?).update_edge(peer, response.status) {
+            if (self.replica.lock_state().get_tree(epoch)?).update_edge(peer, response.status) {
                 return None;
             }
             // Each round removes a request, so that no response can prolong the loop.
@@ -290,10 +308,12 @@ impl Mesh {
         request: BroadcastRequest,
         policy: RetryPolicy,
     ) -> Option<()> {
-        if member == self.local_id() {
+        if member == self.replica.local_id {
             self.handle_broadcast_request(member, request);
             return Some(());
         }
-        self.call_peer(member, &request.into(), policy).await
+        self.replica
+            .call_peer(member, &request.into(), policy)
+            .await
     }
 }

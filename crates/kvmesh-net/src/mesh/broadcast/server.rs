@@ -3,9 +3,9 @@
 use kvmesh_control::protocol::{BroadcastRequest, encode_message};
 use kvmesh_core::identity::NodeId;
 
-use crate::mesh::handle::Mesh;
+use super::Broadcaster;
 
-impl Mesh {
+impl Broadcaster {
     pub(in crate::mesh) fn handle_broadcast_request(
         &self,
         peer: NodeId,
@@ -25,7 +25,10 @@ impl Mesh {
                 return encode_message(&self.receive_chunk(peer, chunk, Some(dictionary_id)));
             }
             BroadcastRequest::ReportBrokenTree(epoch) => {
-                self.lock_state().broadcast.record_broken_tree(epoch);
+                self.replica
+                    .lock_state()
+                    .broadcast
+                    .record_broken_tree(epoch);
             }
             BroadcastRequest::Submit(submission) => self.receive_submission(peer, &submission),
         }

@@ -9,10 +9,10 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_records::{MemberTopic, RecordKey, Topic, Urgency};
 use tokio::time::{Instant, timeout_at};
 
+use super::Broadcaster;
 use super::batch::CHUNK_BYTES;
 use super::withheld::{Deadlines, is_batchable};
 use crate::mesh::calls::RetryPolicy;
-use crate::mesh::handle::Mesh;
 use crate::mesh::state::State;
 
 /// The batcher is one of this many members with the lowest IDs.
@@ -94,16 +94,14 @@ impl State {
     }
 }
 
-impl Mesh {
-    /// Call after publishing this box's advertisement `slot`. While the packet budget of a large mesh
-    /// is exhausted, those with the highest `priority` are broadcast first. The default is 0.
+impl Broadcaster {
     pub fn set_advertisement_priority(&self, slot: u16, priority: u16) {
         let key = RecordKey {
             topic: Topic::Member(MemberTopic::TemplateAdvertisement),
-            signer: self.local_id(),
+            signer: self.replica.local_id,
             slot: slot.into(),
         };
-        let state = &mut *self.lock_state();
+        let state = &mut *self.replica.lock_state();
         if let Some(record) = state.records.get_by_key(&key)
             && let Some(entry) = state.broadcast.withheld_records.entries.get_mut(&record.id)
         {
@@ -111,14 +109,13 @@ impl Mesh {
         }
     }
 
-    /// Whether the mesh is too small for batches, and so has no tree.
     pub fn floods_advertisements(&self) -> bool {
-        self.lock_state().records.members().len() < LARGE_MESH_MEMBER_COUNT
+        self.replica.get_members().len() < LARGE_MESH_MEMBER_COUNT
     }
 
     /// Whether records that originate here may wait for a batch.
     pub(in crate::mesh) fn may_withhold_records(&self) -> bool {
-        let state = self.lock_state();
+        let state = self.replica.lock_state();
         state.records.members().len() >= LARGE_MESH_MEMBER_COUNT
             && state.reconciler.gate().is_open()
             && (state.broadcast.batcher_failure_time)
@@ -126,10 +123,15 @@ impl Mesh {
     }
 
     pub(in crate::mesh) async fn submit_withheld_records(self) {
-        let wakeup = self.lock_state().broadcast.submission_wakeup.clone();
+        let wakeup = self
+            .replica
+            .lock_state()
+            .broadcast
+            .submission_wakeup
+            .clone();
         loop {
             let (submission, deadline) = {
-                let mut state = self.lock_state();
+                let mut state = self.replica.lock_state();
                 state.prune_withheld_records();
                 state.release_records(|deadlines| deadlines.release_time <= Instant::now());
                 (
@@ -146,22 +148,22 @@ impl Mesh {
     }
 
     async fn send_submission(&self, submission: Submission) {
-        let candidates = self.lock_state().list_batcher_candidates();
+        let candidates = self.replica.lock_state().list_batcher_candidates();
         for candidate in candidates {
             let request = BroadcastRequest::Submit(submission.clone());
             let call = self.call_member(candidate, request, RetryPolicy::EXPEDITED);
             if call.await.is_some() {
-                self.lock_state().broadcast.batcher = Some(candidate);
+                self.replica.lock_state().broadcast.batcher = Some(candidate);
                 return;
             }
         }
-        let mut state = self.lock_state();
+        let mut state = self.replica.lock_state();
         state.broadcast.batcher_failure_time = Some(Instant::now());
         state.release_records(|_| true);
     }
 
     pub(super) fn receive_submission(&self, peer: NodeId, submission: &Submission) {
-        let mut state = self.lock_state();
+        let mut state = self.replica.lock_state();
         let mut announcements = Vec::new();
         for &(announcement, urgency, priority) in &submission.announcements {
             if !state.broadcast.is_in_flight(&announcement.id)
@@ -179,7 +181,7 @@ impl Mesh {
         state.receive_records(peer, &submission.records);
         let wakeup = state.broadcast.batcher_wakeup.clone();
         drop(state);
-        self.receive_announcements(peer, &announcements);
+        self.replica.receive_announcements(peer, &announcements);
         wakeup.notify_one();
     }
 }
