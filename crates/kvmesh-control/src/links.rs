@@ -18,7 +18,6 @@ use tokio::time::Instant;
 
 use crate::backoff::Backoff;
 use crate::peers::PeerTable;
-use crate::record_sync::compute_membership_push_delay;
 
 /// From this size on, the distant requests of all boxes can saturate the relays.
 pub const LARGE_MESH_MEMBER_COUNT: usize = 200;
@@ -32,6 +31,11 @@ const MAX_FAILED_LINK_COUNT: usize = 6;
 const MAX_LINK_COUNT: usize = 48;
 /// After this many failures, only the selecting end keeps retrying.
 const MAX_UNSELECTED_FAILURE_COUNT: u32 = 3;
+/// The delay of a membership record grows with the member count, so that the rate of pushes stays
+/// constant when a whole building joins at once.
+const MEMBERSHIP_PUSH_DELAY_PER_MEMBER: Duration = Duration::from_millis(10);
+/// That delay doubles up to this value, because a small mesh can afford to wait for larger batches.
+const MAX_DOUBLED_PUSH_DELAY: Duration = Duration::from_secs(2);
 /// The member list is stable after this many push delays without a new member.
 const STABLE_LIST_DELAY_FACTOR: u32 = 8;
 /// Covers two periodic comparisons.
@@ -68,6 +72,11 @@ impl Link {
     pub fn is_up(&self) -> bool {
         self.failure_count == 0
     }
+}
+
+pub fn compute_membership_push_delay(member_count: usize) -> Duration {
+    let delay = MEMBERSHIP_PUSH_DELAY_PER_MEMBER * member_count as u32;
+    delay.max(MAX_DOUBLED_PUSH_DELAY.min(2 * delay))
 }
 
 /// Iterates over the other `members`, which are in ID order, from the successor of `local_id` on.

@@ -11,16 +11,11 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio::time::Instant;
 
-use crate::links::LinkTable;
+use crate::links::{LinkTable, compute_membership_push_delay};
 use crate::reconcile::Message;
 
 const NORMAL_PUSH_DELAY: Duration = Duration::from_secs(1);
 const LAZY_PUSH_DELAY: Duration = Duration::from_secs(3600);
-/// The delay of a membership record grows with the member count, so that the rate of pushes stays
-/// constant when a whole building joins at once.
-const MEMBERSHIP_PUSH_DELAY_PER_MEMBER: Duration = Duration::from_millis(10);
-/// That delay doubles up to this value, because a small mesh can afford to wait for larger batches.
-const MAX_DOUBLED_PUSH_DELAY: Duration = Duration::from_secs(2);
 /// Membership records wait this much longer on the slower links of a box without neighbors.
 const SLOW_LINK_DELAY_FACTOR: u32 = 4;
 /// A member's new fingerprint waits this much longer, so that the boxes of one upgrade share pushes.
@@ -40,11 +35,6 @@ const fn get_limits(set: SetKind) -> SyncLimits {
         max_exclusive_duration: Duration::from_secs(max_exclusive_s),
         max_queued_id_count: 2048,
     }
-}
-
-pub fn compute_membership_push_delay(member_count: usize) -> Duration {
-    let delay = MEMBERSHIP_PUSH_DELAY_PER_MEMBER * member_count as u32;
-    delay.max(MAX_DOUBLED_PUSH_DELAY.min(2 * delay))
 }
 
 fn widen_digest(digest: u64) -> SetDigest {

@@ -3,11 +3,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kvmesh_core::codec::{decode_versioned, encode_versioned};
+use kvmesh_core::codec::{DecodeError, decode_versioned, encode_versioned};
 use kvmesh_core::digest::Digest;
 use serde::{Deserialize, Serialize};
-
-use crate::entry::EntryError;
 
 /// The largest blob is an imported record, which has both a text and a staged text.
 pub const MAX_BLOB_BYTES: usize = kvmesh_records::MAX_RECORD_BYTES;
@@ -44,7 +42,7 @@ impl TextBlob {
         BlobRef::compute(&self.encode())
     }
 
-    pub(crate) fn decode(blob: &[u8]) -> Result<Self, EntryError> {
-        Ok(decode_versioned(FORMAT_VERSION, blob)?)
+    pub(crate) fn decode(blob: &[u8]) -> Result<Self, DecodeError> {
+        decode_versioned(FORMAT_VERSION, blob)
     }
 }

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use kvmesh_records::SignedChange;
 
 use crate::blob::BlobRef;
-use crate::entry::{Entry, Key};
+use crate::body::Key;
+use crate::entry::Entry;
 
 /// Its parts are confirmed together.
 #[derive(Clone, Debug, Default)]

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use kvmesh_core::identity::KeyPair;
 
 use crate::blob::{BlobRef, TextBlob};
+use crate::body::{EntryBody, EntryError, Key, Value};
 use crate::change::Change;
-use crate::entry::{Entry, EntryBody, EntryError, Key, NameHash, Value};
+use crate::entry::Entry;
+use crate::id::NameHash;
 use crate::register::Register;
 use crate::templates::{MAX_TEMPLATE_NAME_BYTES, SignedEdit, is_valid_name};
 

@@ -12,8 +12,9 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_records::Member;
 
 use crate::blob::BlobRef;
-use crate::entry::{Entry, EntryId, Key, MAX_LIST_LENGTH};
-use crate::names::list_namings;
+use crate::body::{Key, MAX_LIST_LENGTH};
+use crate::entry::Entry;
+use crate::id::EntryId;
 
 /// Replicas keep this many earlier texts of each published template.
 pub const HISTORY_LENGTH: usize = 8;
@@ -229,18 +230,9 @@ impl Register {
             .collect()
     }
 
-    /// Returns the blobs that a replica fetches and keeps. It may delete any other.
-    pub fn list_required_blobs(&self) -> BTreeSet<BlobRef> {
-        let namings = list_namings(self).into_iter();
-        self.iter_keys(..)
-            .flat_map(|key| self.list_required_blobs_of(key))
-            .chain(namings.filter_map(|entry| entry.blob()))
-            .collect()
-    }
-
     /// Returns the blobs of the heads of `key`, of its imported entries, which no peer accepts
     /// without them, and of a published template's [`HISTORY_LENGTH`] earlier texts. A member's
-    /// heads are left out, because [`list_namings`] selects among them.
+    /// heads are left out, because [`crate::names::list_namings`] selects among them.
     pub fn list_required_blobs_of(&self, key: &Key) -> BTreeSet<BlobRef> {
         let imported_entries = self
             .list_entries(key)

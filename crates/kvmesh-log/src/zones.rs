@@ -9,6 +9,7 @@ use kvmesh_core::identity::{KeyPair, NodeId, PublicKey};
 use kvmesh_records::Member;
 use serde::{Deserialize, Serialize};
 
+pub use crate::values::{GatewayListing, Zone};
 use crate::{BlobRef, Entry, EntryBody, EntryError, EntryId, Key, Register, Value, ZoneId};
 
 pub const MAX_ZONE_COUNT: usize = 64;
@@ -16,26 +17,6 @@ pub const MAX_GATEWAY_COUNT: usize = 4;
 pub const MAX_ZONE_NAME_BYTES: usize = 32;
 /// Of a zone's invitations and of its excluded boxes. The oldest are dropped.
 const MAX_ID_COUNT: usize = 64;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GatewayListing {
-    pub address: SocketAddr,
-    /// The member that last responded at `address` during a command.
-    pub id: Option<NodeId>,
-}
-
-/// What the other zones know of a zone. They have neither its members nor its revocations.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Zone {
-    pub name: String,
-    pub gateways: Vec<GatewayListing>,
-    /// A box of these open invitations is sent the log if it responds at a gateway's address.
-    pub invitations: Vec<PublicKey>,
-    /// Revoked boxes that the other fields could admit.
-    pub excluded_ids: Vec<NodeId>,
-    /// Whether a command has reached the zone. Every later change needs its confirmation.
-    pub is_linked: bool,
-}
 
 impl Zone {
     /// Merges concurrent entries, so that none undoes an exclusion or the link of another.

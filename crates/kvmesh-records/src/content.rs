@@ -9,7 +9,7 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use crate::credentials::Certificate;
+use crate::certificate::Certificate;
 use crate::topic::MemberTopic;
 use crate::zone::ZoneId;
 

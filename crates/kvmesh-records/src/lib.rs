@@ -2,6 +2,7 @@
 //! members' own. This crate verifies, merges and saves them. `kvmesh-net` replicates them.
 
 mod admission;
+mod certificate;
 mod closure;
 mod content;
 mod credentials;
@@ -21,9 +22,10 @@ mod view;
 mod zone;
 
 pub use admission::{Admission, MAX_BOXES_PER_OPEN_INVITATION, is_invitation_full, is_zone_full};
+pub use certificate::{Certificate, Invitation, MAX_LABEL_BYTES};
 pub use closure::ClosureCandidates;
 pub use content::{Content, Member, MemberRecord, MembershipBody};
-pub use credentials::{Certificate, Credentials, Invitation, MAX_LABEL_BYTES};
+pub use credentials::Credentials;
 pub use error::{InsertError, MeshError, RecordError};
 pub use known_members::KnownMembers;
 pub use operator::Operator;

@@ -7,8 +7,8 @@ use kvmesh_core::codec::encode;
 use kvmesh_core::identity::{KeyPair, NodeId, PublicKey};
 use serde::Serialize;
 
+use crate::certificate::Invitation;
 use crate::content::{InvitationClosure, Member};
-use crate::credentials::Invitation;
 use crate::error::{MeshError, RecordError};
 use crate::own_records::get_generation;
 use crate::record::{Header, REVOKING_CLOSURE_VERSION, Record, derive_slot};

@@ -5,21 +5,28 @@
 //! certificate raises. So a new address or model never supersedes a later label.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kvmesh_core::codec::encode;
+use kvmesh_platform::Disk;
 
+use crate::certificate::{Certificate, Invitation};
 use crate::content::MembershipBody;
-use crate::credentials::{Certificate, Credentials};
+use crate::credentials::Credentials;
 use crate::error::RecordError;
 use crate::record::{Header, Record};
 use crate::record_set::RecordSet;
+use crate::relabeling::Relabeling;
 use crate::topic::{RecordKey, Topic, Urgency};
+use crate::view::MeshView;
 
 const GENERATION_SHIFT: u32 = 32;
 /// `relabel` stores its time as the generation. Up to 0.6.0, generations counted from 0.
-pub(crate) const MIN_DATED_GENERATION: u64 = 1 << 24;
+const MIN_DATED_GENERATION: u64 = 1 << 24;
+/// The year 2096, which leaves room for increments within 32 bits.
+const MAX_DATED_GENERATION: u64 = 4_000_000_000;
 /// Bounds the conflict between two boxes with a copy of one key.
 const MAX_REPUBLISH_COUNT: u32 = 3;
 
@@ -199,5 +206,38 @@ impl OwnRecords {
         if self.credentials.certificate == saved.certificate {
             self.certificate_source = CertificateSource::StoredRecord;
         }
+    }
+}
+
+impl Credentials {
+    /// Gives the stopped box of `view` another label. `unix_time_s` orders this relabeling against
+    /// those that an old disk lacks. On a current disk, a wrong clock has no effect.
+    pub async fn relabel_box(
+        self,
+        disk: &dyn Disk,
+        view: &MeshView,
+        invitation: &Invitation,
+        label: &str,
+        unix_time_s: u64,
+    ) -> io::Result<()> {
+        let stored = view.records.get_membership_record(view.box_id);
+        let (last_generation, mut former_certificates) = (self.relabeling)
+            .map_or_else(Default::default, |last| {
+                (last.generation, last.former_certificates)
+            });
+        former_certificates.retain(|former| former.invitation != self.certificate.invitation);
+        former_certificates.insert(0, self.certificate);
+        let last_generation =
+            last_generation.max(stored.map_or(0, |stored| get_generation(stored)));
+        let credentials = Self::enrol(invitation, self.key_pair, label);
+        let relabeling = Relabeling {
+            certificate: credentials.certificate.clone(),
+            generation: (last_generation + 1)
+                .max(unix_time_s.clamp(MIN_DATED_GENERATION, MAX_DATED_GENERATION)),
+            former_certificates,
+        };
+        // After a crash in between, the box keeps its label.
+        (relabeling.save(disk, &credentials.key_pair, &credentials.operator)).await?;
+        credentials.save(disk).await
     }
 }

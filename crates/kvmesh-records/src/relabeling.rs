@@ -7,7 +7,7 @@ use kvmesh_core::identity::{KeyPair, PublicKey, Signature};
 use kvmesh_platform::{Disk, commit_file};
 use serde::{Deserialize, Serialize};
 
-use crate::credentials::Certificate;
+use crate::certificate::Certificate;
 
 const RELABELING_PATH: &str = "identity/relabeling";
 const FORMAT_VERSION: u8 = 1;

@@ -1,5 +1,6 @@
 use super::*;
 use crate::test_support::*;
+use crate::{Key, MAX_LIST_LENGTH, NameHash, Value, ZoneId};
 
 #[test]
 fn entry_with_any_changed_bit_is_rejected() {

@@ -13,7 +13,10 @@ use kvmesh_core::identity::PublicKey;
 use kvmesh_records::Record;
 
 use crate::blob::{BlobRef, TextBlob};
-use crate::entry::{Entry, EntryBody, EntryError, Key, Value};
+use crate::body::{EntryBody, EntryError, Key, Value};
+use crate::entry::Entry;
+use crate::id::NameHash;
+use crate::names::NamedTemplate;
 
 /// What a record says about one key.
 struct ImportedValue {
@@ -93,5 +96,50 @@ fn decode_values(records: &[Arc<Record>]) -> Vec<ImportedValue> {
         [record] if record.header.key.topic.is_operator_topic() => templates::decode_values(record),
         [record] => names::decode_values(record),
         _ => Vec::new(),
+    }
+}
+
+/// These accept the blobs of every release.
+impl Entry {
+    /// Like [`Self::verify`], but also accepts an imported entry that is derived from `blob`.
+    pub fn verify_with_blob(
+        operator: &PublicKey,
+        encoded: &[u8],
+        blob: &[u8],
+    ) -> Result<Arc<Self>, EntryError> {
+        match Self::verify(operator, encoded) {
+            Err(EntryError::BlobRequired(expected)) => derive_entries(operator, blob)?
+                .into_iter()
+                .find(|entry| entry.encoded() == encoded)
+                .ok_or_else(|| {
+                    EntryError::Invalid(format!("it is not derived from the blob {expected:?}"))
+                }),
+            result => result,
+        }
+    }
+
+    /// Returns the name and the text of this entry, from the bytes of [`Self::blob`].
+    pub fn decode_text(&self, operator: &PublicKey, blob: &[u8]) -> Result<TextBlob, EntryError> {
+        let candidates = match self.is_imported() {
+            false => vec![TextBlob::decode(blob)?],
+            true => decode_texts(operator, blob)?,
+        };
+        candidates
+            .into_iter()
+            .find(|text| {
+                Some(text.compute_ref()) == self.body().value.get_text_ref()
+                    && Some(NameHash::compute(&text.name)) == self.body().key.get_name_hash()
+            })
+            .ok_or_else(|| {
+                EntryError::Invalid(format!("the blob lacks the text of entry {:?}", self.id()))
+            })
+    }
+}
+
+impl NamedTemplate {
+    /// Like [`Self::decode`], for the blob of any naming, imported or not.
+    pub fn decode_blob(operator: &PublicKey, blob: &[u8]) -> Option<Self> {
+        let imported_text = || decode_texts(operator, blob).ok()?.pop();
+        Self::verify(&TextBlob::decode(blob).ok().or_else(imported_text)?)
     }
 }

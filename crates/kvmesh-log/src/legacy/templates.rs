@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use super::ImportedValue;
 use crate::blob::TextBlob;
-use crate::entry::{EntryBody, Key, NameHash, Value};
+use crate::body::{EntryBody, Key, Value};
+use crate::id::NameHash;
 use crate::templates::Note;
 
 /// Follows the template's name in a note. No template can have it in its name.

@@ -5,10 +5,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
-use crate::entry::{Entry, EntryId, Value};
+use crate::body::Value;
+use crate::entry::Entry;
+use crate::id::EntryId;
 use crate::legacy;
+use crate::values::{NameCheckpoint, NameMarker};
 
 /// The markers that remain when `min_version` rises. An entry of another disk of the author's box
 /// is deleted only if the box has not seen it throughout this many later entries.
@@ -19,22 +20,6 @@ const MAX_MARKER_COUNT: usize = 2 * RETAINED_MARKER_COUNT;
 /// The `version` of a naming that is signed from a file, and of its withdrawal. See [`NameMarker::Tagged`].
 pub(super) const TAGGED_NAMING_VERSION: u64 = 0;
 pub(super) const TAGGED_WITHDRAWAL_VERSION: u64 = 1;
-
-/// Identifies an entry among those of its author. The order of the variants is part of the encoding.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum NameMarker {
-    /// A naming that was a file on its author's disk first, or its withdrawal. Every copy of that
-    /// disk has the same tag, and signs the same entry.
-    Tagged(u32),
-    Imported {
-        slot: u8,
-        version: u64,
-    },
-    Signed {
-        version: u64,
-        id_prefix: [u8; 4],
-    },
-}
 
 impl NameMarker {
     pub fn new(entry: &Entry) -> Self {
@@ -67,14 +52,6 @@ impl NameMarker {
     pub fn covers(self, other: Self) -> bool {
         self == other || legacy::names::is_replaced(other, self)
     }
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct NameCheckpoint {
-    ended_markers: Vec<NameMarker>,
-    /// Every entry with a lower version has ended, except `kept_ids` and their successors.
-    min_version: u64,
-    kept_ids: Vec<EntryId>,
 }
 
 impl NameCheckpoint {

@@ -4,14 +4,16 @@
 //! register [bounds](retention) them per author, and no author's entries depend on another's.
 
 mod checkpoint;
+mod limits;
 pub(crate) mod retention;
 mod signing;
 mod template;
 mod view;
 
-pub use checkpoint::NameCheckpoint;
-pub(crate) use checkpoint::NameMarker;
-pub use signing::{NameCommand, NameError, sign_kept_names};
+pub use crate::values::NameCheckpoint;
+pub(crate) use crate::values::NameMarker;
+pub use limits::NameError;
+pub use signing::{NameCommand, sign_kept_names};
 pub use template::{NAME_SEPARATOR, NamedTemplate};
 pub use view::{
     has_tagged_entry, has_withdrawal, is_name_removed, list_author_namings, list_namings,

@@ -7,15 +7,17 @@
 use std::cmp::Reverse;
 use std::sync::Arc;
 
-use super::checkpoint::{NameMarker, TAGGED_WITHDRAWAL_VERSION};
-use crate::entry::{Entry, Value};
+use super::checkpoint::TAGGED_WITHDRAWAL_VERSION;
+use crate::body::Value;
+use crate::entry::Entry;
+use crate::values::NameMarker;
 
 /// An author signs a checkpoint at this number of entries.
 pub(super) const CHECKPOINT_ENTRY_COUNT: usize = 28;
 /// Holds the entries of two disks of one box that have nothing in common, with the withdrawals
 /// that follow while neither can sign a checkpoint.
 pub(super) const MAX_ENTRY_COUNT: usize =
-    2 * (CHECKPOINT_ENTRY_COUNT + super::signing::MAX_NAME_COUNT);
+    2 * (CHECKPOINT_ENTRY_COUNT + super::limits::MAX_NAME_COUNT);
 /// Of the encoded entries.
 pub(super) const MAX_ENCODED_BYTES: usize = 28 << 10;
 /// Replicas keep the blob of each imported entry. This holds all that releases up to 0.7.0 stored.

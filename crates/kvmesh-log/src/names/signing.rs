@@ -5,59 +5,25 @@ use std::sync::Arc;
 
 use kvmesh_core::identity::{KeyPair, NodeId, PublicKey};
 
-use super::checkpoint::{
-    NameCheckpoint, NameMarker, TAGGED_NAMING_VERSION, TAGGED_WITHDRAWAL_VERSION,
-};
+use super::checkpoint::{TAGGED_NAMING_VERSION, TAGGED_WITHDRAWAL_VERSION};
+use super::limits::{MAX_AUTHOR_BYTES, MAX_NAME_COUNT, MAX_TOTAL_BYTES, NameError};
 use super::retention::{CHECKPOINT_ENTRY_COUNT, get_rank};
-use super::template::{MAX_TITLE_BYTES, NamedTemplate};
+use super::template::NamedTemplate;
 use super::view::{
     NAME_OVERHEAD_BYTES, get_text_bytes, is_name_removed, list_author_namings, list_namings,
 };
+use crate::body::{EntryBody, EntryError, Key, Value};
 use crate::change::Change;
-use crate::entry::{Entry, EntryBody, EntryError, EntryId, Key, NameHash, Value};
+use crate::entry::Entry;
+use crate::id::{EntryId, NameHash};
 use crate::register::Register;
+use crate::values::{NameCheckpoint, NameMarker};
 
-pub(super) const MAX_NAME_COUNT: usize = 8;
-/// Of one box's names and texts.
-pub(super) const MAX_AUTHOR_BYTES: usize = 64 << 10;
-pub(super) const MAX_TOTAL_BYTES: usize = 8 << 20;
 /// A checkpoint leaves this many withdrawals whole. Their times then still order them against the
 /// namings of another disk that the box has not seen.
 const KEPT_WITHDRAWAL_COUNT: usize = 8;
 /// Beyond the year 9999, so that a version cannot overflow.
 const MAX_VERSION_TIME_MS: u64 = 1 << 48;
-
-#[derive(Debug, thiserror::Error)]
-pub enum NameError {
-    #[error(
-        "the name {0:?} must have 1 to {MAX_TITLE_BYTES} ASCII letters, digits, '-', '_' or '.', and start with a letter or digit"
-    )]
-    InvalidTitle(String),
-    #[error("the text is empty")]
-    EmptyText,
-    #[error("the operator has removed {0:?}")]
-    Removed(String),
-    #[error(
-        "a box names at most {MAX_NAME_COUNT} texts with {MAX_AUTHOR_BYTES} bytes in total; withdraw one first"
-    )]
-    AuthorQuotaExceeded,
-    #[error("the building's named texts would exceed their limit of {MAX_TOTAL_BYTES} bytes")]
-    TotalQuotaExceeded,
-    #[error(
-        "nothing was changed: this box has named too many texts without reaching the quorum; try again once it does"
-    )]
-    QuorumRequired,
-    #[error(
-        "nothing was changed: the rate limit for naming texts is reached; try again in a few hours"
-    )]
-    RateLimitExceeded,
-    #[error("this box is not a member of the mesh, so it can neither name nor withdraw a text")]
-    NotMember,
-    #[error("this box has shared no text under that name; pass the whole name, with its digest")]
-    UnknownName,
-    #[error(transparent)]
-    InvalidEntry(#[from] EntryError),
-}
 
 /// One command of the box with `key_pair`. The last entry of each result is the command's own, and
 /// a checkpoint may precede it.

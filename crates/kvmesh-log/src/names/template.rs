@@ -6,15 +6,12 @@ use std::sync::Arc;
 use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::PublicKey;
 
-use super::NameError;
+use super::limits::{MAX_TITLE_BYTES, NameError};
 use crate::blob::TextBlob;
 use crate::entry::Entry;
-use crate::legacy;
 
 /// Separates the title from the digest. No published template has it in its name.
 pub const NAME_SEPARATOR: char = ':';
-/// A whole name is then no longer than that of a published template may be.
-pub(super) const MAX_TITLE_BYTES: usize = 31;
 /// 128 bits, because the author can search for two texts with one digest.
 const DIGEST_DIGIT_COUNT: usize = 32;
 
@@ -42,13 +39,7 @@ impl NamedTemplate {
         Self::verify(&naming.decode_text(operator, blob).ok()?)
     }
 
-    /// Like [`Self::decode`], for the blob of any naming, imported or not.
-    pub fn decode_blob(operator: &PublicKey, blob: &[u8]) -> Option<Self> {
-        let imported_text = || legacy::decode_texts(operator, blob).ok()?.pop();
-        Self::verify(&TextBlob::decode(blob).ok().or_else(imported_text)?)
-    }
-
-    fn verify(blob: &TextBlob) -> Option<Self> {
+    pub(crate) fn verify(blob: &TextBlob) -> Option<Self> {
         let (title, _) = blob.name.split_once(NAME_SEPARATOR)?;
         let template = Self::new(title, &blob.text).ok()?;
         (template.name() == blob.name).then_some(template)

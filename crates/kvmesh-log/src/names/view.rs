@@ -1,18 +1,22 @@
 //! The names that are in effect.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kvmesh_core::identity::NodeId;
 
 use super::NameMarker;
 use super::retention::get_rank;
-use crate::entry::{Entry, Key, NameHash, Value};
+use crate::blob::BlobRef;
+use crate::body::{Key, Value};
+use crate::entry::Entry;
+use crate::id::NameHash;
 use crate::register::Register;
 
 /// Four times what a box names itself, because a box with an old disk does not see its other names.
-pub(super) const MAX_LISTED_AUTHOR_BYTES: usize = 4 * super::signing::MAX_AUTHOR_BYTES + (16 << 10);
+pub(super) const MAX_LISTED_AUTHOR_BYTES: usize = 4 * super::limits::MAX_AUTHOR_BYTES + (16 << 10);
 /// Three times what boxes name themselves, because they do not see the namings across a partition.
-const MAX_LISTED_TOTAL_BYTES: usize = 3 * super::signing::MAX_TOTAL_BYTES;
+const MAX_LISTED_TOTAL_BYTES: usize = 3 * super::limits::MAX_TOTAL_BYTES;
 /// The memory and flash of a name besides its text.
 pub(super) const NAME_OVERHEAD_BYTES: usize = 768;
 
@@ -63,6 +67,17 @@ pub fn list_namings(register: &Register) -> Vec<&Arc<Entry>> {
             total_bytes <= MAX_LISTED_TOTAL_BYTES
         })
         .collect()
+}
+
+impl Register {
+    /// Returns the blobs that a replica fetches and keeps. It may delete any other.
+    pub fn list_required_blobs(&self) -> BTreeSet<BlobRef> {
+        let namings = list_namings(self).into_iter();
+        self.iter_keys(..)
+            .flat_map(|key| self.list_required_blobs_of(key))
+            .chain(namings.filter_map(|entry| entry.blob()))
+            .collect()
+    }
 }
 
 /// Whether the operator has removed `name`. That is permanent, and applies to all its authors.

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::sizes::MIN_COPY_COUNT;
 use crate::ZoneId;
-use crate::entry::{EntryId, Key, SetPhase, Value};
+use crate::body::{Key, SetPhase, Value};
+use crate::id::EntryId;
 use crate::register::Register;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::sets::{ActiveSets, QuorumSet};
 use super::sizes::{MIN_COPY_COUNT, compute_read_size, compute_write_size};
-use crate::entry::EntryId;
+use crate::id::EntryId;
 
 /// What the responses must establish. A response to any goal includes a merge with the peer, after
 /// whatever is stored on it, so that the caller discovers the sets that the peer knows.

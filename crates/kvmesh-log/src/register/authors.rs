@@ -12,7 +12,9 @@ use kvmesh_records::Member;
 
 use super::{InsertError, Insertion, Register};
 use crate::blob::BlobRef;
-use crate::entry::{Entry, EntryId, Key, NameHash, Value};
+use crate::body::{Key, Value};
+use crate::entry::Entry;
+use crate::id::{EntryId, NameHash};
 use crate::names::retention::select_retained;
 
 impl Register {

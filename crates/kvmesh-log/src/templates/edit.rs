@@ -6,14 +6,16 @@ use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_records::MAX_TEMPLATE_BYTES;
 use serde::{Deserialize, Serialize};
 
-use super::note::Note;
 use super::{
     TemplateEntries, get_keys, get_trusted_boxes, has_same_text, has_text, is_incomplete_end,
 };
 use crate::blob::{BlobRef, TextBlob};
+use crate::body::{EntryBody, EntryError, Key, Value};
 use crate::change::Change;
-use crate::entry::{Entry, EntryBody, EntryError, EntryId, Key, NameHash, Value};
+use crate::entry::Entry;
+use crate::id::{EntryId, NameHash};
 use crate::register::Register;
+use crate::values::Note;
 
 pub const MAX_TEMPLATE_NAME_BYTES: usize = 64;
 const MAX_TRUSTED_BOX_COUNT: usize = 4;

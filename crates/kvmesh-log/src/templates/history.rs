@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use super::note::Note;
 use super::revision::{Revision, RevisionId};
 use super::{TemplateEntries, get_keys, has_same_text, has_text, is_same_edit};
 use crate::blob::BlobRef;
-use crate::entry::{Entry, Key, NameHash, Value};
+use crate::body::{Key, Value};
+use crate::entry::Entry;
+use crate::id::NameHash;
 use crate::register::{HISTORY_LENGTH, Register};
+use crate::values::Note;
 
 #[derive(Debug, PartialEq, thiserror::Error)]
 pub enum HistoryError {

@@ -3,7 +3,6 @@
 
 mod edit;
 mod history;
-mod note;
 mod revision;
 mod rollback;
 #[cfg(test)]
@@ -16,15 +15,17 @@ use kvmesh_core::identity::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::blob::TextBlob;
-use crate::entry::{Entry, Key, NameHash, Value};
+use crate::body::{Key, Value};
+use crate::entry::Entry;
+use crate::id::NameHash;
 use crate::register::Register;
+pub use crate::values::Note;
 pub(crate) use edit::is_valid_name;
 pub use edit::{
     EditBase, EditError, EditRequest, MAX_TEMPLATE_NAME_BYTES, SignedEdit, TemplateEdit,
     list_trusted_boxes, sign_edit, sign_name_removal,
 };
 pub use history::{HistoryError, TemplateHistory};
-pub use note::Note;
 pub use revision::{Revision, RevisionId};
 pub use rollback::Rollback;
 

@@ -5,18 +5,9 @@ use std::num::ParseIntError;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
-
 use crate::blob::BlobRef;
 use crate::entry::Entry;
-
-/// A version such as `2`, or one of its concurrent edits, such as `2.9f86d081`.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RevisionId {
-    pub version: u64,
-    /// An imported entry's nonce begins with its record's ID, so an upgrade changes no revision ID.
-    pub(super) nonce_prefix: Option<u32>,
-}
+pub use crate::values::RevisionId;
 
 impl RevisionId {
     pub fn new(entry: &Entry) -> Self {

@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use super::history::{HistoryError, TemplateHistory};
-use super::note::Note;
 use super::revision::{Revision, RevisionId};
 use super::{get_keys, has_same_text, has_text, is_same_edit};
-use crate::entry::{Entry, Key};
+use crate::body::Key;
+use crate::entry::Entry;
+use crate::values::Note;
 
 /// The edit that undoes the last one. An entry stands for its text.
 #[derive(Debug, PartialEq, Eq)]

@@ -20,6 +20,7 @@ use tokio::time::Instant;
 
 use super::handle::Log;
 use super::replica::get_time;
+use super::task_state::EncodingCache;
 use crate::transport::{Priority, Responder, Service};
 
 /// A late chunk is as useful as a timely one.
@@ -36,13 +37,6 @@ const ENCODING_LIMIT: BudgetLimit = BudgetLimit {
     burst: 32e6,
     refill_per_s: 20e3,
 };
-
-pub(super) struct EncodingCache {
-    limiter: RateLimiter<NodeId>,
-    /// With the base that was requested. Newest first.
-    encodings: VecDeque<(BaseChoice, EncodedBlob)>,
-    sketches: BTreeMap<BlobRef, BlobSketch>,
-}
 
 impl Default for EncodingCache {
     fn default() -> Self {

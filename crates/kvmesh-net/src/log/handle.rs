@@ -12,16 +12,13 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-use super::blobs::EncodingCache;
 use super::currency::CurrencyMonitor;
 use super::directory::MemberDirectory;
-use super::persistence::StoredLog;
-use super::pull::SharedMerges;
-use super::push::PendingPushes;
 use super::replica::{Replica, Topology};
 use super::segments::Segments;
-use super::store::StoreQueues;
-use super::templates::TemplateTexts;
+use super::task_state::{
+    EncodingCache, PendingPushes, SharedMerges, StoreQueues, StoredLog, TemplateTexts,
+};
 use crate::transport::{Service, Transport};
 
 #[derive(Debug, thiserror::Error)]

@@ -18,6 +18,7 @@ mod segments;
 mod server;
 mod store;
 mod store_server;
+mod task_state;
 mod templates;
 
 pub use currency::CurrencyMonitor;
@@ -26,6 +27,6 @@ pub(crate) use directory::MemberDirectory;
 pub use handle::{AppendError, Log};
 pub use kvmesh_log::currency::Currency;
 pub use kvmesh_log::sync::PeerState;
-pub(crate) use persistence::StoredLog;
 pub(crate) use quorum::QuorumOptions;
 pub use quorum::{QUORUM_TIMEOUT, ReadOutcome};
+pub(crate) use task_state::StoredLog;

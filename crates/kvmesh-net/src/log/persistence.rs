@@ -2,13 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_control::backoff::Backoff;
 use kvmesh_core::identity::PublicKey;
-use kvmesh_log::{BlobRef, Entry, EntryId};
+use kvmesh_log::{BlobRef, EntryId};
 use kvmesh_platform::{Disk, ReadPriority, commit_file_via};
 use tokio::time::{Instant, sleep};
 
@@ -17,6 +16,7 @@ use super::replica::BlobState;
 use super::segments::{
     DIRECTORY, Segments, TEMPORARY_PATH, format_segment_path, parse_segment_name,
 };
+use super::task_state::StoredLog;
 
 const BLOB_NAME_PREFIX: &str = "blob-";
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
@@ -36,13 +36,6 @@ fn parse_blob_name(name: &str) -> Option<BlobRef> {
         digest: digest.parse().ok()?,
         size_bytes: size_bytes.parse().ok()?,
     })
-}
-
-pub(crate) struct StoredLog {
-    pub(super) operator_key: PublicKey,
-    pub(super) segments: Segments,
-    pub(super) entries: Vec<Arc<Entry>>,
-    pub(super) blobs: Vec<BlobRef>,
 }
 
 impl StoredLog {

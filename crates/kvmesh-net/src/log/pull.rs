@@ -1,15 +1,13 @@
 //! Downloads the entries that only a peer has.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::sync::{IdRange, ListResponse, Listing, PeerState, Request, Summary};
 use kvmesh_log::{BlobRef, Entry, EntryError, EntryId, Insertion, MAX_ENTRY_BYTES};
-use kvmesh_platform::LockMap;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::calls::CallPolicy;
@@ -71,15 +69,6 @@ impl PullSource for EntrySource<'_> {
             .accept_entries(self.peer, items, summary, self.policy);
         result.await
     }
-}
-
-/// Lets concurrent merges with one peer share their requests.
-#[derive(Default)]
-pub(super) struct SharedMerges {
-    locks: LockMap<NodeId>,
-    /// The number of the last finished merge with each peer, and its result.
-    results: Mutex<BTreeMap<NodeId, (u64, Option<PeerState>)>>,
-    started_count: AtomicU64,
 }
 
 /// Ends the download of a candidate blob, also if its pull is cancelled.

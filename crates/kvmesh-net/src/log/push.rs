@@ -3,8 +3,6 @@
 //! A link costs at least one packet in each direction. So a box sends no response where a request
 //! of its own acknowledges the push: an equal push that crosses it, or the request for its blob.
 
-use std::collections::BTreeMap;
-
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::sync::{MAX_OFFERED_ID_COUNT, Offer, Request, SetDigest, Summary};
 use kvmesh_log::{BlobRef, Entry, EntryId};
@@ -12,17 +10,7 @@ use tokio::sync::oneshot;
 
 use super::handle::Log;
 use super::replica::get_time;
-
-/// The pushes that await their acknowledgement.
-pub(super) type PendingPushes = BTreeMap<NodeId, PendingPush>;
-
-pub(super) struct PendingPush {
-    summary: Summary,
-    /// Of the only entry.
-    blob: Option<BlobRef>,
-    /// Dropping it acknowledges the push.
-    _sender: oneshot::Sender<()>,
-}
+use super::task_state::PendingPush;
 
 impl Log {
     /// Returns whether `peer` has acknowledged the push.

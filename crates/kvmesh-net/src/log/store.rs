@@ -3,7 +3,7 @@
 //! The peer gets them like any other box, from its neighbors if it can. One request at a time asks
 //! it for the status of all entries that commands wait for.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -23,9 +23,6 @@ const ATTEMPT_COUNT: u32 = 8;
 const MIN_RESPONSE_TIMEOUT: Duration = Duration::from_millis(150);
 /// A request may list each ID twice.
 const MAX_BATCH_LENGTH: usize = MAX_OFFERED_ID_COUNT / 2;
-
-/// A peer has a queue while a task polls it.
-pub(super) type StoreQueues = BTreeMap<NodeId, VecDeque<(EntryId, oneshot::Sender<StoreStatus>)>>;
 
 impl Log {
     /// Returns `Some` once the entries `ids` are on the flash of `peer`, with those of their blobs

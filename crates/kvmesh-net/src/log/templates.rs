@@ -1,6 +1,6 @@
 //! The published templates and client profiles. Only the texts in effect and the staged ones are in memory.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,20 +9,13 @@ use kvmesh_log::client_profiles::{PublishedProfile, list_available_profiles};
 use kvmesh_log::templates::{PublishedTemplate, TemplateEntries, list_template_names};
 use kvmesh_log::zones::Zone;
 use kvmesh_log::{BlobRef, Entry, Key, NameHash, Register, TextBlob};
-use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use super::handle::Log;
+use super::task_state::TemplateTexts;
 
 /// After a read error. A peer's copy may arrive earlier.
 const READ_RETRY_INTERVAL: Duration = Duration::from_secs(5);
-
-#[derive(Default)]
-pub(super) struct TemplateTexts {
-    /// By [`kvmesh_log::Value::get_text_ref`]. Locked after the replica.
-    texts: Mutex<BTreeMap<BlobRef, TextBlob>>,
-    load_lock: tokio::sync::Mutex<()>,
-}
 
 fn get_text_ref(entry: &Entry) -> Option<BlobRef> {
     entry.body().value.get_text_ref()

@@ -13,7 +13,9 @@ use self::version::{
     NameVersion, are_concurrent_versions, hash_ended_versions, hash_tag, hash_version,
 };
 use super::ImportedValue;
-use crate::entry::{Entry, EntryBody, Key, NameHash, Value};
+use crate::body::{EntryBody, Key, Value};
+use crate::entry::Entry;
+use crate::id::NameHash;
 use crate::names::{NAME_SEPARATOR, NameMarker, NamedTemplate};
 
 const NAMED_TOPIC: Topic = Topic::Member(MemberTopic::TemplateAdvertisement);

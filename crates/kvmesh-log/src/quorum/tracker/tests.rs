@@ -3,7 +3,7 @@ use std::ops::Range;
 use kvmesh_core::identity::PublicKey;
 
 use super::*;
-use crate::entry::SetPhase;
+use crate::body::SetPhase;
 
 fn create_id(index: u8) -> NodeId {
     PublicKey([index; 32])

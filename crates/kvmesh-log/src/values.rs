@@ -1,0 +1,77 @@
+//! The structured values of entries. Their encodings are stored. The modules of templates, names
+//! and zones interpret them.
+
+use std::net::SocketAddr;
+
+use kvmesh_core::identity::{NodeId, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use crate::id::EntryId;
+
+/// The value of a [`crate::Key::TemplateNote`]. Notes do not supersede each other. All variants
+/// but the first are only imported. Their order is part of the encoding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Note {
+    /// The edit of this version is a rollback, which the next rollback undoes.
+    Rollback,
+    /// The edit of this version dropped a staged text, and is no rollback.
+    Discard,
+    /// These versions replaced no text. Releases before 0.5.0 stored only those that did.
+    UnchangedVersions(Vec<u64>),
+    /// The edit of this version had seen these revisions, and no other of their versions.
+    SeenRevisions(Vec<RevisionId>),
+    /// The edit of this version had seen too few revisions to list them.
+    EarlyRevision,
+}
+
+/// A version such as `2`, or one of its concurrent edits, such as `2.9f86d081`.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevisionId {
+    pub version: u64,
+    /// An imported entry's nonce begins with its record's ID, so an upgrade changes no revision ID.
+    pub(crate) nonce_prefix: Option<u32>,
+}
+
+/// Identifies an entry among those of its author. The order of the variants is part of the encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum NameMarker {
+    /// A naming that was a file on its author's disk first, or its withdrawal. Every copy of that
+    /// disk has the same tag, and signs the same entry.
+    Tagged(u32),
+    Imported {
+        slot: u8,
+        version: u64,
+    },
+    Signed {
+        version: u64,
+        id_prefix: [u8; 4],
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NameCheckpoint {
+    pub(crate) ended_markers: Vec<NameMarker>,
+    /// Every entry with a lower version has ended, except `kept_ids` and their successors.
+    pub(crate) min_version: u64,
+    pub(crate) kept_ids: Vec<EntryId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GatewayListing {
+    pub address: SocketAddr,
+    /// The member that last responded at `address` during a command.
+    pub id: Option<NodeId>,
+}
+
+/// What the other zones know of a zone. They have neither its members nor its revocations.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Zone {
+    pub name: String,
+    pub gateways: Vec<GatewayListing>,
+    /// A box of these open invitations is sent the log if it responds at a gateway's address.
+    pub invitations: Vec<PublicKey>,
+    /// Revoked boxes that the other fields could admit.
+    pub excluded_ids: Vec<NodeId>,
+    /// Whether a command has reached the zone. Every later change needs its confirmation.
+    pub is_linked: bool,
+}

@@ -1,0 +1,60 @@
+//! What the tasks of the log share, besides its replica.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use kvmesh_core::identity::{NodeId, PublicKey};
+use kvmesh_log::sync::{BaseChoice, BlobSketch, EncodedBlob, PeerState, StoreStatus, Summary};
+use kvmesh_log::{BlobRef, Entry, EntryId, TextBlob};
+use kvmesh_platform::LockMap;
+use kvmesh_platform::rate_limiter::RateLimiter;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::segments::Segments;
+
+/// What a start has read from flash.
+pub(crate) struct StoredLog {
+    pub(super) operator_key: PublicKey,
+    pub(super) segments: Segments,
+    pub(super) entries: Vec<Arc<Entry>>,
+    pub(super) blobs: Vec<BlobRef>,
+}
+
+pub(super) struct EncodingCache {
+    pub limiter: RateLimiter<NodeId>,
+    /// With the base that was requested. Newest first.
+    pub encodings: VecDeque<(BaseChoice, EncodedBlob)>,
+    pub sketches: BTreeMap<BlobRef, BlobSketch>,
+}
+
+/// Lets concurrent merges with one peer share their requests.
+#[derive(Default)]
+pub(super) struct SharedMerges {
+    pub locks: LockMap<NodeId>,
+    /// The number of the last finished merge with each peer, and its result.
+    pub results: Mutex<BTreeMap<NodeId, (u64, Option<PeerState>)>>,
+    pub started_count: AtomicU64,
+}
+
+/// The pushes that await their acknowledgement.
+pub(super) type PendingPushes = BTreeMap<NodeId, PendingPush>;
+
+pub(super) struct PendingPush {
+    pub summary: Summary,
+    /// Of the only entry.
+    pub blob: Option<BlobRef>,
+    /// Dropping it acknowledges the push.
+    pub _sender: oneshot::Sender<()>,
+}
+
+/// A peer has a queue while a task polls it.
+pub(super) type StoreQueues = BTreeMap<NodeId, VecDeque<(EntryId, oneshot::Sender<StoreStatus>)>>;
+
+#[derive(Default)]
+pub(super) struct TemplateTexts {
+    /// By [`kvmesh_log::Value::get_text_ref`]. Locked after the replica.
+    pub texts: Mutex<BTreeMap<BlobRef, TextBlob>>,
+    pub load_lock: tokio::sync::Mutex<()>,
+}
