@@ -234,3 +234,55 @@ impl RecordSync {
         deadlines.min().map(Instant::from_std)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kvmesh_core::identity::PublicKey;
+
+    use super::*;
+
+    const PEER: NodeId = PublicKey([1; 32]);
+
+    fn create_sync() -> RecordSync {
+        let records = RecordSet::new(PublicKey([2; 32]));
+        RecordSync::new(&records, &mut StdRng::seed_from_u64(1))
+    }
+
+    #[test]
+    fn sets_are_pulled_in_order_and_a_peer_counts_once_its_closures_have_arrived() {
+        let (mut sync, now) = (create_sync(), Instant::now());
+        sync.handle_digests(PEER, &[1, 2, 3, 4], true, now);
+        let mut completions = Vec::new();
+        for set in SetKind::ALL {
+            let transmits = sync.take_transmits(now);
+            assert_eq!(transmits, [(set, Transmit::List { peer: PEER })]);
+            sync.finish_transmit(set, &transmits[0].1, true, now);
+            completions.push(sync.take_completions().pop());
+        }
+        assert!(matches!(
+            completions[..],
+            [
+                None,
+                Some(Message::HasRevocations(PEER)),
+                Some(Message::HasMembers(PEER)),
+                None
+            ]
+        ));
+    }
+
+    #[test]
+    fn neither_a_request_nor_a_failed_pull_makes_a_synced_peer() {
+        let (mut sync, mut now) = (create_sync(), Instant::now());
+        sync.handle_digests(PEER, &[0, 0], false, now);
+        assert!(sync.take_completions().is_empty());
+
+        sync.handle_digests(PEER, &[1, 0], true, now);
+        while let Some(deadline) = sync.poll_timeout(now) {
+            now = deadline;
+            for (set, transmit) in sync.take_transmits(now) {
+                sync.finish_transmit(set, &transmit, false, now);
+            }
+            assert!(sync.take_completions().is_empty());
+        }
+    }
+}

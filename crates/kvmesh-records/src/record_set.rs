@@ -32,6 +32,7 @@ pub struct RecordSet {
     member_list: OnceLock<Arc<[Arc<Member>]>>,
     /// The encoded size of all records that were ever removed or replaced.
     pub removed_bytes: u64,
+    size_bytes: usize,
 }
 
 impl RecordSet {
@@ -48,6 +49,7 @@ impl RecordSet {
             members: BTreeMap::new(),
             member_list: OnceLock::new(),
             removed_bytes: 0,
+            size_bytes: 0,
         }
     }
 
@@ -89,6 +91,7 @@ impl RecordSet {
             .collect();
         self.records_by_key.insert(key, record.clone());
         self.records_by_id.insert(record.id, record.clone());
+        self.size_bytes += record.encoded.len();
         self.toggle_id(record);
         if let Content::Membership(member) = &record.content {
             self.expelled_memberships.remove(&member.id);
@@ -139,6 +142,7 @@ impl RecordSet {
     fn remove(&mut self, key: &RecordKey) -> Option<Arc<Record>> {
         let record = self.records_by_key.remove(key)?;
         self.records_by_id.remove(&record.id);
+        self.size_bytes -= record.encoded.len();
         self.removed_bytes += record.encoded.len() as u64;
         self.toggle_id(&record);
         if key.topic == Topic::Membership {
@@ -318,6 +322,11 @@ impl RecordSet {
         self.member_list
             .get_or_init(|| self.members.values().cloned().collect())
             .clone()
+    }
+
+    /// The encoded size of the records.
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
     }
 
     /// In the order of [`SetKind::ALL`].

@@ -1,5 +1,5 @@
 //! Stores records in immutable segment files. A save writes the new records, and rewrites only
-//! segments that are mostly outdated or too numerous.
+//! segments that are largely outdated or too numerous.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -16,11 +16,16 @@ use crate::topic::Topic;
 pub(crate) const DIRECTORY: &str = "records";
 const SMALL_SEGMENT_BYTES: usize = 64 << 10;
 const MAX_SMALL_SEGMENT_COUNT: usize = 16;
+/// Of a segment's size to that of its current records. A save rewrites a segment beyond it.
+const MAX_SEGMENT_OVERHEAD: f64 = 1.6;
+/// The same for all segments. Beyond it, a save is due at once, so that the files stay within twice
+/// the current records, with their headers.
+const MAX_TOTAL_OVERHEAD: f64 = 1.8;
 
 struct Segment {
     ids: Vec<RecordId>,
     size_bytes: usize,
-    /// Below this `removed_bytes`, more than half of the segment is certainly current.
+    /// Below this `removed_bytes`, the segment is certainly within [`MAX_SEGMENT_OVERHEAD`].
     next_check_removed_bytes: u64,
     /// Whether the next save replaces it, however much of it is current.
     is_expired: bool,
@@ -106,6 +111,12 @@ impl Storage {
         intact
     }
 
+    /// Once the current records are smaller than this, a save is due.
+    pub fn compute_min_current_bytes(&self) -> usize {
+        let sizes = self.segments.values().map(|segment| segment.size_bytes);
+        (sizes.sum::<usize>() as f64 / MAX_TOTAL_OVERHEAD) as usize
+    }
+
     /// Makes the next save replace the segments that have any of `ids`.
     pub fn expire_segments(&mut self, ids: &BTreeSet<RecordId>) {
         for segment in self.segments.values_mut() {
@@ -135,11 +146,12 @@ impl Storage {
             }
             let current: Vec<_> = segment.ids.iter().filter_map(&get_current).collect();
             let current_bytes: usize = current.iter().map(|record| record.encoded.len()).sum();
-            if 2 * current_bytes <= segment.size_bytes || is_merged {
+            let min_current_bytes = (segment.size_bytes as f64 / MAX_SEGMENT_OVERHEAD) as usize;
+            if current_bytes <= min_current_bytes || is_merged {
                 indices.push(index);
                 records.extend(current);
             } else {
-                let margin_bytes = current_bytes - segment.size_bytes / 2;
+                let margin_bytes = current_bytes - min_current_bytes;
                 segment.next_check_removed_bytes = removed_bytes + margin_bytes as u64;
             }
         }

@@ -114,6 +114,8 @@ impl RecordStore {
         }
         .await;
         let mut state = self.replica.lock_state();
+        // A failing card is retried by its timer only.
+        state.min_current_bytes = storage.compute_min_current_bytes() * usize::from(result.is_ok());
         if result.is_ok() {
             for record in records {
                 state.unsaved_ids.remove(&record.id);

@@ -36,6 +36,7 @@ impl Mesh {
             .map(|record| record.id)
             .collect();
         state.save_deadline = (!state.unsaved_ids.is_empty()).then(Instant::now);
+        state.min_current_bytes = storage.compute_min_current_bytes();
         let state = Arc::new(Mutex::new(state));
         let boundary = state.lock().zone_boundary.clone();
         let transport = Transport::start(platform, &credentials.key_pair, state.clone());

@@ -77,6 +77,8 @@ pub struct State {
     /// Templates and names of earlier releases that the log has yet to write to flash.
     pub unimported_records: BTreeMap<RecordId, Arc<Record>>,
     pub save_deadline: Option<Instant>,
+    /// If the records shrink below this size, the files are compacted at once.
+    pub min_current_bytes: usize,
     pub selection_deadline: Option<Instant>,
     pub reconciler: Reconciler,
     /// At the last periodic comparison.
@@ -131,6 +133,7 @@ impl State {
             unsaved_ids: BTreeSet::new(),
             unimported_records: BTreeMap::new(),
             save_deadline: None,
+            min_current_bytes: 0,
             selection_deadline: None,
             periodic_packet_count: 0,
             currency,
@@ -258,6 +261,7 @@ impl State {
         self.sync.update_digests(&self.records, now);
         self.unsaved_ids.insert(record.id);
         let save_delay = match record.header.key.topic {
+            _ if self.records.size_bytes() < self.min_current_bytes => Duration::ZERO,
             Topic::Membership => MEMBERSHIP_SAVE_DELAY,
             Topic::Member(_) => MEMBER_RECORD_SAVE_DELAY,
             _ => Duration::ZERO,

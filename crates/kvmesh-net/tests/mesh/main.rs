@@ -159,6 +159,34 @@ fn failing_saves_leave_at_most_one_file() {
 }
 
 #[test]
+fn record_files_stay_within_twice_the_current_records_when_those_shrink() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(4), 4).await;
+        let (topic, mesh) = (MemberTopic::TemplateAdvertisement, &cluster.meshes[3]);
+        let publish_body = |slot, size_bytes| {
+            let body = vec![1; size_bytes].into();
+            (cluster.meshes[0].publish_record(topic, slot, body, Urgency::Immediate)).unwrap();
+        };
+        (0..20).for_each(|slot| publish_body(slot, 5000));
+        sleep_seconds(400).await;
+        for slot in 0..20 {
+            publish_body(slot, 0);
+            sleep_seconds(5).await;
+            let records = mesh.get_records(topic);
+            let body_bytes: usize = records.iter().map(|record| record.body.len()).sum();
+            // A record's header has 108 bytes.
+            let current_bytes = mesh.export_view().len() + 108 * records.len() + body_bytes;
+            let files = cluster.network.get_disk(3).copy_files("records/");
+            let file_bytes: usize = files.iter().map(|(_, file)| file.len()).sum();
+            assert!(
+                (body_bytes..=2 * current_bytes).contains(&file_bytes),
+                "file_bytes is {file_bytes}, current_bytes {current_bytes}"
+            );
+        }
+    });
+}
+
+#[test]
 fn failed_removal_of_a_replaced_segment_is_repeated() {
     run_simulation(async {
         let cluster = Cluster::start(LinkConfig::flat(4), 4).await;

@@ -182,6 +182,26 @@ fn building_of_1000_boxes_meets_traffic_budgets() {
     run_simulation(measure_mesh(LinkConfig::building(1000), 1000));
 }
 
+/// Four boxes start each second, as in the lab. Neighbor discovery waits for a stable member list.
+#[test]
+#[ignore = "a benchmark"]
+fn zone_of_1200_boxes_forms_within_ten_minutes() {
+    const BOX_COUNT: usize = 1200;
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::building(BOX_COUNT), 1).await;
+        for index in 1..BOX_COUNT {
+            tokio::time::sleep(Duration::from_millis(250)).await;
+            cluster.start_box(index).await;
+        }
+        let has_all_members = |mesh: &Mesh| mesh.get_members().len() == BOX_COUNT;
+        (cluster.wait_until(0..BOX_COUNT, 3600, has_all_members)).await;
+        let duration = cluster.network.get_elapsed_time();
+        let packet_count = cluster.network.take_counters().count_packets();
+        println!("formed after {duration:.0?}, with {packet_count} packets");
+        assert!(duration.as_secs() < 600);
+    });
+}
+
 /// Returns the packets per box that closing the invitation of all boxes takes.
 async fn measure_closure(box_count: usize, has_neighbors: bool) -> usize {
     let cluster = Cluster::start(LinkConfig::building(box_count), box_count).await;
