@@ -419,6 +419,16 @@ impl<Id: Copy + Ord> SyncMachine<Id> {
         states.filter_map(|(peer, state)| state.has_pending_pull().then_some(*peer))
     }
 
+    /// The peers that have offered one of the missing items `ids`.
+    pub fn list_announcers(&self, ids: &[Id]) -> Vec<NodeId> {
+        let has_offered =
+            |state: &PeerSync<Id>| ids.iter().any(|id| state.announced_ids.contains(id));
+        let states = self.peers.iter();
+        states
+            .filter_map(|(peer, state)| has_offered(state).then_some(*peer))
+            .collect()
+    }
+
     pub fn is_announced(&self, id: &Id) -> bool {
         let mut states = self.peers.values();
         states.any(|state| state.announced_ids.contains(id))

@@ -224,6 +224,12 @@ impl Replica {
         for bytes in blobs {
             self.insert_blob(bytes, &topology.links);
         }
+        // Their offers will not be fetched now, and they may be nearer than `source`.
+        for peer in self.machine.list_announcers(&new_ids) {
+            for blob in new_entries.iter().filter_map(|entry| entry.blob()) {
+                self.downloads.add_holder(peer, &blob);
+            }
+        }
         let mut new_blobs = new_entries.iter().filter_map(|entry| entry.blob());
         let is_held = new_blobs.any(|blob| self.downloads.is_missing(&blob));
         let links = topology.links.iter().copied();
