@@ -176,7 +176,11 @@ impl Requester {
         if progress.total_wait >= timeout && progress.attempt_count >= min_attempt_count {
             return RetryStep::FailAfter(Duration::ZERO);
         }
-        if self.neighbors.is_box_isolated() && !has_timed_out {
+        // Over a path that needs copies, a minute without a response is no evidence of a one-way partition.
+        let may_be_loss = is_running
+            && self.neighbors.get_max_copy_count(peer) > 1
+            && !self.transport.peers().has_outbound_failure();
+        if self.neighbors.is_box_isolated() && !has_timed_out && !may_be_loss {
             return RetryStep::RetryAfter(ISOLATED_ATTEMPT_INTERVAL);
         }
         let retry_factor = self.neighbors.get_retry_factor(peer, is_running);
