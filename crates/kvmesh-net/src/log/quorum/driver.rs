@@ -100,7 +100,12 @@ impl Log {
             }
             let start_time = Instant::now();
             let state = operation(peer).await;
-            (peer, state, start_time.elapsed())
+            let mut response_time = start_time.elapsed();
+            if response_time >= MAX_GRACE_PERIOD {
+                // It may include the attempts that were lost before the network returned.
+                response_time = response_time.min(self.transport().get_loss_timeout(&peer));
+            }
+            (peer, state, response_time)
         };
         let get_sets = || {
             let fixed_sets = options.fixed_sets.clone();
