@@ -1,7 +1,11 @@
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use kvmesh_core::codec::encode_versioned;
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_net::transport::Service;
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
+use parking_lot::Mutex;
 
 use crate::cluster::{Cluster, PROMISED_DELAY_S, sleep_seconds};
 
@@ -214,11 +218,22 @@ fn boxes_that_change_their_model_find_each_other_without_a_search() {
     run_simulation(async {
         let mut cluster = Cluster::start(LinkConfig::flat(60), 6).await;
         (10..13).for_each(|index| cluster.fingerprints[index] = Fingerprint([1; 32]));
-        let count_measured_peers = |cluster: &Cluster| {
+        let list_measured_peers = |cluster: &Cluster| -> Vec<usize> {
             let get_path = |index| cluster.nodes[10].neighbors.get_path(&cluster.get_id(index));
-            (0..10).chain(13..60).filter_map(get_path).count()
+            let indexes = (0..10).chain(13..60);
+            indexes.filter(|index| get_path(*index).is_some()).collect()
         };
-        let expected_count = count_measured_peers(&cluster);
+        let mut expected_peers = list_measured_peers(&cluster);
+        // A box that replaces a neighbor can measure box 10, and tells it the result.
+        let first_senders = Arc::new(Mutex::new(BTreeMap::new()));
+        let senders = first_senders.clone();
+        cluster.network.set_packet_filter(move |packet| {
+            match (packet.source, packet.destination) {
+                (10, peer) | (peer, 10) => _ = senders.lock().entry(peer).or_insert(packet.source),
+                _ => {}
+            }
+            true
+        });
         cluster.start_nodes(10..13).await;
         sleep_seconds(120).await;
         let neighbors = cluster.list_neighbors(10);
@@ -226,7 +241,12 @@ fn boxes_that_change_their_model_find_each_other_without_a_search() {
             neighbors.contains(&11) && neighbors.contains(&12),
             "neighbors are {neighbors:?}"
         );
-        assert_eq!(count_measured_peers(&cluster), expected_count);
+        let mut actual_peers = list_measured_peers(&cluster);
+        let first_senders = first_senders.lock();
+        for peers in [&mut actual_peers, &mut expected_peers] {
+            peers.retain(|peer| first_senders.get(peer) != Some(peer));
+        }
+        assert_eq!(actual_peers, expected_peers);
     });
 }
 
