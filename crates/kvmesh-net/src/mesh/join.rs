@@ -39,7 +39,8 @@ const MEASURED_COPY_TIMEOUT: Duration = Duration::from_secs(6);
 const LOSSY_SYNC_DELAY: Duration = Duration::from_secs(5);
 /// The join address sends about 2 KB of copies a second. After this time, the path is measured again.
 const LOSSY_SYNC_TIMEOUT: Duration = Duration::from_secs(600);
-const SAMPLE_ROUND_COUNT: usize = 2;
+/// With two, the links of 1,200 joining boxes are so long that their member lists saturate the relays.
+const SAMPLE_ROUND_COUNT: usize = 4;
 const PEERS_PER_SAMPLE_ROUND: usize = 7;
 /// From the first response of a round. It covers one retry.
 const SAMPLE_TIMEOUT: Duration = Duration::from_millis(1500);
