@@ -38,7 +38,7 @@ Each file records one design decision: the problem, every option with its number
 - [Replicating members and records](record-replication.md)
 - [Broadcasting records within a packet budget](record-broadcast.md)
 - [Templates as entries of a multi-value register](register.md)
-- [One sync protocol for the log](sync.md)
+- [One sync protocol](sync.md)
 - [A fixed quorum confirms changes](quorum.md)
 - [Zones and gateways](zones.md)
 - [Editing a template from two computers](template-history.md)

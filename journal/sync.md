@@ -1,4 +1,4 @@
-# One sync protocol for the log
+# One sync protocol
 
 ## Problem
 
@@ -62,6 +62,61 @@ An edit costs a quarter more than over the tree, and its command waits for nine 
 - A starting box of up to 25 asked six members for revocations, because three that had missed one could draw only each other. Among 22 boxes on 0.5 Mbps, catalogs then took over 60 s instead of 24 s. Only meshes of up to nine ask six now.
 - Segments first had a plain checksum. An imported entry has no signature, so a box that was moved to another building would have loaded its old templates there.
 
+## Records on the same protocol
+
+Revocations, closures, members and advertisements still had a push queue, a pull queue, three comparisons (`Compare` with buckets, `ListRevocations`, `QueryChanges`), and four loops that chose peers.
+
+- They are now four sets, each with a `SyncMachine`, and share the log's listing and paged download. Their IDs have 8 bytes, so a listing has a fanout of 128, and one request lists several ranges.
+- One `Compare` carries the digests of the first sets, and each end pulls. No box offers what a peer lacks.
+- A set is pulled from a peer only after that peer's earlier sets. An order across peers was rejected on paper: one slow peer could then delay all members, and a timeout would drop advertisements whose signers are unknown.
+- Every box used to sample eight or more members after each revocation. Now it asks its successor, and searches only if it has heard fewer than three peers since, or eight successors are silent.
+- The periodic comparison and the ring are part of the reconciler, which takes the time as a parameter. They walk the member list without copying it. The local period after a start scales with the mesh, instead of beginning at 200 boxes.
+
+Simulator, one run each unless stated:
+
+| | Before | After |
+| --- | --- | --- |
+| Fuzz seeds 0 to 299: worst revocation; worst recovery from a power cut | 13.0 s; 32.2 s | 12.0 s; 32.6 s |
+| A revocation on sides of 2, 10 and 24 among 200 boxes | 5.2, 9.7, 9.3 s | 6.0, 7.9, 11.7 s |
+| The same after the partition changes, sides of 40, 21 and 5 | 2.1, 2.4, 2.1 s | 0.2, 6.8, 21.7 s |
+| A revocation whose push is lost, behind a minute of downloads, three seeds | 3.7 to 5.5 s | 0.3 to 0.6 s |
+| A closure among 100 boxes | 1,207 packets | 972 |
+| 100 boxes join at once | 22 s, 14,423 packets | 28 s, 13,574 |
+
+### Formation
+
+1,200 boxes that run only the mesh, four starts a second: `zone_of_1200_boxes_forms_within_ten_minutes`. 0.7.0 took 747 s and 2.0 million packets in the lab.
+
+| Version | Seconds | Million packets |
+| --- | --- | --- |
+| The new protocol | 625 | 1.61 |
+| Members are pushed after 4 s instead of 12 s | Over 580 | Over 1.62 |
+| A joining box samples 28 members instead of 14 (kept) | 440 | 1.30 |
+
+I took the tail for the sum of the push delays. But a tenth of the boxes still listed only themselves 100 s after the last start: the downloads over long links had filled the relays to the join address.
+
+### Tests that passed by their seed
+
+Seven simulated tests failed after this change. Each was run with 8 or 12 other seeds of the boxes' generators, on the commit before it too.
+
+| Test | Failures before | Cause and fix |
+| --- | --- | --- |
+| `distant_neighbor_is_current_after_a_heal` | 12 of 12 | After a minute without a response, a box sent one attempt in 15 s to a neighbor whose pings it heard. It now keeps its rate on a path that needs copies: 0 of 12 |
+| `first_delta_crosses_a_near_link_that_begins_to_lose_90_percent` | 2 of 12 | 73 attempts fail for one of its 440 deltas in five runs. A small mesh now makes 110 |
+| `box_that_reaches_only_one_distant_member_marks_a_replaced_text` | 2 of 12 | A read counted attempts from the outage as round-trip time, and waited a second beyond its quorum |
+| `box_without_the_dictionary_gets_the_whole_batch` | 1 of 12 | A distant peer delivered the entries, and the nearby offers were forgotten. Those peers are now holders of the blobs |
+| `boxes_that_change_their_model_find_each_other_without_a_search` | 0 of 12; 3 of 12 after | The test counted another box's probe as a search |
+| The expected failure of P116 | Passed in 12 of 12 | |
+| `one_off_templates_of_one_member_take_a_bounded_share_of_the_background_budget` | 2 of 8 | Not traced |
+
+### Size
+
+The aim was fewer lines than 0.7.0, about 5,700 less. This change deleted 1,900 and saved only 420: each rule for selecting peers answers a saved case, and is as long without `await` as with it.
+Splitting `Mesh`, which had methods in 24 files and now has them in 6, and opening the import cycles added about 500 lines of imports and wiring.
+
 ## Not done
 
-Revocations and members still use the records' own pushes and comparisons, and the reconciler's search. The tests of their deadlines flip with small shifts, so they were not moved together with the templates.
+- The log and the records still have a table of retry policies each, and separate `Push` and `List` requests. The log's carry blob notices and the voter's state.
+- The tree, the ring's rate, the pacing of first contacts and the circuit breaker still begin at 200 boxes.
+- **The roster is not in the log.** A closure of 1,200 boxes has 38 KB, so it would be a blob, and blobs wait for the gate that closures open.
+  It would not end [S3](bugs/S3-expelled-box-returns.md) either, or the takeover of a quorum before the first closure: both need the operator to tell honest boxes from others, which a closure already records.

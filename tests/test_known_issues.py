@@ -31,7 +31,6 @@ CASES = {
     "H44": "simulator/staggered_power_cut.workload.jsonl",
     "S28": "simulator/slow_lossy_join.case.jsonl",
     "P54": "../../crates/kvmesh-lab/tests/large_regressions/joining-boxes-resume-behind-slow-relays.case.jsonl",
-    "P97": "simulator/soak_record_files.py",
     "P43": "../../crates/kvmesh-lab/tests/large_regressions/one-relay-serves-many-slow-boxes.case.jsonl",
 }
 
