@@ -6,7 +6,7 @@ The link model had tables of N × N entries, the lab's one invitation admitted 1
 ## What is measured
 
 `large-site` with SmolLM2-135M's profile and `--separate-zones`: ten meshes of 500 boxes with the unchanged product, each with its own operator, and with every publication repeated in each.
-That is how an operator has to run an estate until the product has zones. **No packet crosses the cables in such a run**, so it says nothing about gateways.
+That is how an operator had to run an estate before [zones](zones.md), which have replaced the option. **No packet crosses the cables in such a run**, so it says nothing about gateways.
 Tests cover the cables with hand-calculated cases, and with one small mesh that spans three zones.
 
 One mesh with a raised member limit was not run. Its formation alone would take about 10,000 simulated seconds, extrapolated from 2,539 s for 2,400 boxes, and zones will not work that way.

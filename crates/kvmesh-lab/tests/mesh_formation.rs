@@ -67,3 +67,44 @@ fn large_mesh_has_several_invitations() {
     let closures = create_settings(3000, Topology::Building).sign_invitation_closures(0);
     assert_eq!(closures.unwrap().len(), 3);
 }
+
+#[test]
+fn further_zones_cost_a_box_no_packets_and_only_their_directory_entries() {
+    const ZONE_SIZE: usize = 5;
+    let [small, large] = [2, 10].map(|zone_count| {
+        let mut settings = create_settings(zone_count * ZONE_SIZE, Topology::Estate);
+        settings.scenario.zone_size = Some(ZONE_SIZE);
+        run_simulation(async {
+            let cluster = SimulatedCluster::start(&settings, true).await.unwrap();
+            // A gateway, and an ordinary box.
+            let count_packets = || {
+                [0, 1].map(|node| {
+                    cluster
+                        .get_mesh(node)
+                        .unwrap()
+                        .transport()
+                        .get_traffic()
+                        .control
+                        .sent_packets
+                })
+            };
+            let initial_counts = count_packets();
+            tokio::time::sleep(std::time::Duration::from_secs(3600)).await;
+            let counts = count_packets();
+            let files = cluster.network().get_disk(1).copy_files("records/");
+            let size_bytes: usize = files.iter().map(|(_, content)| content.len()).sum();
+            let result = (
+                counts[0] - initial_counts[0],
+                counts[1] - initial_counts[1],
+                size_bytes,
+            );
+            println!("{zone_count} zones: packets of a gateway and a box, and bytes: {result:?}");
+            result
+        })
+    });
+    assert!(
+        large.0 < small.0 * 3 / 2 && large.1 < small.1 * 5 / 4,
+        "{small:?} {large:?}"
+    );
+    assert!(large.2 < small.2 + 8 * 1024, "{small:?} {large:?}");
+}

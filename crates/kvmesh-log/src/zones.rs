@@ -202,10 +202,8 @@ impl SiteInventory {
         inventory
     }
 
-    /// Returns `None` while a blob is missing.
-    pub fn compute_digest(&self) -> Option<Digest> {
-        let ids: Vec<_> = self.ids.iter().map(|id| id.0).collect();
-        (self.missing_blobs.is_empty()).then(|| Digest::compute(ids.as_flattened()))
+    pub fn compute_digest(&self) -> Digest {
+        Digest::compute(&kvmesh_core::codec::encode(self))
     }
 }
 

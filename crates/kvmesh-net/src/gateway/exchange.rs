@@ -5,11 +5,12 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::zones::SiteInventory;
-use kvmesh_log::{Change, Key, ZoneId};
+use kvmesh_log::{Change, Entry, Key, Register, ZoneId};
 use kvmesh_platform::Platform;
 use kvmesh_platform::timing::add_jitter;
 use rand::rngs::StdRng;
@@ -151,20 +152,28 @@ impl Gateway {
                 break;
             }
             if let Some(blob) = blob.filter(|blob| !added_blobs.contains(blob)) {
-                // Without its text, an entry would only make the template unavailable.
-                let Ok(Some(bytes)) = log.read_blob(&blob).await else {
+                if let Ok(Some(bytes)) = log.read_blob(&blob).await {
+                    size_bytes += bytes.len();
+                    change.blobs.push(bytes);
+                    added_blobs.insert(blob);
+                    inventory.missing_blobs.remove(&blob);
+                } else if inventory.ids.contains(&entry.id()) || self.requires_blob(&entry) {
                     continue;
-                };
-                size_bytes += bytes.len();
-                change.blobs.push(bytes);
-                added_blobs.insert(blob);
-                inventory.missing_blobs.remove(&blob);
+                }
             }
             size_bytes += entry.encoded().len();
             inventory.ids.insert(entry.id());
             change.entries.push(entry);
         }
         (!change.entries.is_empty()).then(|| (&change).into())
+    }
+
+    /// Without its text, the entry in effect would only make the template unavailable. Any other
+    /// passes, because a power cut may have lost its text everywhere.
+    fn requires_blob(&self, entry: &Arc<Entry>) -> bool {
+        let is_effective =
+            |register: &Register| register.get_effective(&entry.body().key) == Some(entry);
+        entry.is_imported() || self.mesh.log().read(is_effective)
     }
 
     pub(super) async fn store_change(&self, change: EncodedChange) -> Result<(), ChangeError> {

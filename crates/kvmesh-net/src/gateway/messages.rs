@@ -28,7 +28,7 @@ pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 #[derive(Serialize, Deserialize)]
 pub(super) enum Message {
     /// The response is the receiver's `Option<SiteInventory>`, which is `None` for this digest.
-    Compare(Option<Digest>),
+    Compare(Digest),
     /// Has site-wide entries and their blobs.
     Store(EncodedChange),
     /// The response is an `Option<EncodedChange>` with some of what the inventory lacks.

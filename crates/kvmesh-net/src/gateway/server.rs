@@ -60,7 +60,7 @@ impl Gateway {
         match message {
             Message::Compare(digest) => {
                 let inventory = self.create_inventory();
-                let is_equal = digest.is_some() && digest == inventory.compute_digest();
+                let is_equal = digest == inventory.compute_digest();
                 encode(&Ok::<_, ChangeError>((!is_equal).then_some(inventory)))
             }
             Message::Store(change) => encode(&self.store_change(change).await),
