@@ -210,7 +210,9 @@ fn list_unconfirmed_periods(
     let list_period = |stop: &Range<f64>| {
         let mut end_s = None::<f64>;
         let member_s = stop.end.max(find_join_time_s(run, restarted));
-        for other in (0..run.holdings.len()).filter(|node| ![restarted, peer].contains(node)) {
+        for other in (run.settings.get_zone_nodes(restarted))
+            .filter(|node| ![restarted, peer].contains(node))
+        {
             let earliest_s = member_s.max(find_join_time_s(run, other));
             let time_s = find_connection_time_s(run, [restarted, other], earliest_s);
             if time_s <= stop.end {

@@ -43,7 +43,7 @@ pub(super) fn list_servable_holdings(run: &Run, node: usize) -> Vec<Holding> {
 
 /// Reports, once per holder, a received summary with bits that only withheld blocks explain.
 pub(super) fn find_advertised_withheld_blocks(run: &Run) -> Vec<String> {
-    let node_count = run.holdings.len();
+    let node_count = run.settings.get_zone_nodes(0).len();
     let max_staleness_s = REMOVAL_MARGIN_S + REMOVAL_DELAY_PER_NODE_S * node_count as f64;
     let check_holder = |(holder, summaries): (usize, Vec<ReceivedSummary>)| {
         let withheld_periods = list_withheld_periods(run, holder);

@@ -31,8 +31,13 @@ struct NodeTimeline {
 /// A period in which packets travel only between nodes of the same component.
 struct Partition {
     period: Range<f64>,
-    /// By node index.
-    components: Vec<usize>,
+    components: Components,
+}
+
+/// Each by node index.
+struct Components {
+    between_zones: Vec<usize>,
+    within_zone: Vec<usize>,
 }
 
 /// Consecutive partitions, of which each replaces the previous one.
@@ -40,7 +45,7 @@ struct Partition {
 struct Partitions(Vec<Partition>);
 
 impl Partitions {
-    fn replace(&mut self, time_s: f64, components: Option<Vec<usize>>) {
+    fn replace(&mut self, time_s: f64, components: Option<Components>) {
         if let Some(partition) = self.0.last_mut() {
             partition.period.end = partition.period.end.min(time_s);
         }
@@ -51,6 +56,7 @@ impl Partitions {
 
 pub(crate) struct Timeline {
     nodes: Vec<NodeTimeline>,
+    zone_size: usize,
     injected_partitions: Partitions,
     /// Caused by relays that were powered off or unusable.
     routing_partitions: Partitions,
@@ -71,6 +77,10 @@ impl Timeline {
                 FaultAction::Link(LinkFault::Partition) => {
                     let mut components = vec![0; nodes.len()];
                     value.nodes.iter().for_each(|&node| components[node] = 1);
+                    let components = Components {
+                        between_zones: components.clone(),
+                        within_zone: components,
+                    };
                     injected_partitions.replace(*time_s, Some(components));
                 }
                 FaultAction::Link(LinkFault::Heal) => injected_partitions.replace(*time_s, None),
@@ -85,7 +95,10 @@ impl Timeline {
             if new_failed_relays != failed_relays {
                 failed_relays = new_failed_relays;
                 let is_routed = !failed_relays.is_empty() && scenario.topology != Topology::Flat;
-                let components = is_routed.then(|| link_model.label_components(&failed_relays));
+                let components = is_routed.then(|| Components {
+                    between_zones: link_model.label_components(&failed_relays),
+                    within_zone: link_model.label_radio_components(&failed_relays),
+                });
                 routing_partitions.replace(*time_s, components);
             }
         }
@@ -96,6 +109,7 @@ impl Timeline {
         }
         Self {
             nodes,
+            zone_size: create_link_config(scenario).get_zone_size(),
             injected_partitions,
             routing_partitions,
             power_cuts,
@@ -126,7 +140,7 @@ impl Timeline {
         self.nodes[node].disconnected.overlaps(period)
             || partitions.any(|partition| {
                 let is_separated = |other: usize| {
-                    partition.components[other] != partition.components[node]
+                    self.separates_nodes(partition, node, other)
                         && !self.nodes[other].stopped.overlaps(&partition.period)
                 };
                 overlaps(&partition.period, period) && (0..self.nodes.len()).any(is_separated)
@@ -157,6 +171,14 @@ impl Timeline {
         subtract_periods(periods, self.list_outages(first, second))
     }
 
+    fn separates_nodes(&self, partition: &Partition, first: usize, second: usize) -> bool {
+        let labels = match first / self.zone_size == second / self.zone_size {
+            true => &partition.components.within_zone,
+            false => &partition.components.between_zones,
+        };
+        labels[first] != labels[second]
+    }
+
     fn list_outages(&self, first: usize, second: usize) -> Vec<Range<f64>> {
         let node_outages = [first, second].into_iter().flat_map(|node| {
             let node = &self.nodes[node];
@@ -172,7 +194,7 @@ impl Timeline {
             .0
             .iter()
             .chain(&self.routing_partitions.0))
-        .filter(|partition| partition.components[first] != partition.components[second])
+        .filter(|partition| self.separates_nodes(partition, first, second))
         .map(|partition| &partition.period);
         node_outages
             .flat_map(|intervals| intervals.iter())

@@ -54,7 +54,25 @@ fn check_zones(members: &[Member], findings: &Findings) {
     let list_ids = |member: &Member| {
         (member.mesh.log()).read(|register| SiteInventory::new(register, &Default::default()).ids)
     };
-    let all_ids: BTreeSet<_> = members.iter().flat_map(list_ids).collect();
+    let mut all_ids: BTreeSet<_> = members.iter().flat_map(list_ids).collect();
+    // The entry in effect stays in its zone if a power cut has lost its text on every node.
+    for member in members {
+        let entries: Vec<_> = member.mesh.log().read(|register| {
+            let keys = register.iter_keys(..);
+            keys.filter_map(|key| register.get_effective(key).cloned())
+                .collect()
+        });
+        for entry in entries {
+            let is_lost = |blob| {
+                members
+                    .iter()
+                    .all(|other| !other.mesh.log().has_blob(&blob))
+            };
+            if entry.blob().is_some_and(is_lost) {
+                all_ids.remove(&entry.id());
+            }
+        }
+    }
     for member in members {
         let (index, zone) = (member.index, member.mesh.log().zone());
         let missing_ids = &all_ids - &list_ids(member);

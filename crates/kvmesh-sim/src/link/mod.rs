@@ -290,7 +290,12 @@ impl LinkModel {
 
     /// Gives two nodes the same label if they reach each other while `failed_nodes` do not forward.
     pub fn label_components(&self, failed_nodes: &[usize]) -> Vec<usize> {
-        self.graph.label_components(failed_nodes)
+        self.graph.label_components(failed_nodes, true)
+    }
+
+    /// Like [`Self::label_components`], for two nodes of one zone, whose packets take no cable.
+    pub fn label_radio_components(&self, failed_nodes: &[usize]) -> Vec<usize> {
+        self.graph.label_components(failed_nodes, false)
     }
 
     /// The node with the least total path airtime from all others.

@@ -192,7 +192,7 @@ impl Graph {
     }
 
     /// Gives two nodes the same label if they reach each other while `failed_nodes` do not forward.
-    pub fn label_components(&self, failed_nodes: &[usize]) -> Vec<usize> {
+    pub fn label_components(&self, failed_nodes: &[usize], uses_cables: bool) -> Vec<usize> {
         let mut labels = vec![None; self.node_count];
         failed_nodes
             .iter()
@@ -209,7 +209,7 @@ impl Graph {
                 }
                 labels[node] = Some(first);
                 pending_nodes.extend(self.adjacency[node].iter().map(|entry| entry.0 as usize));
-                if gateways.contains(&node) {
+                if uses_cables && gateways.contains(&node) {
                     let zone = self.get_zone(node);
                     pending_nodes.extend(gateways.iter().filter(|other| !zone.contains(other)));
                 }
