@@ -18,7 +18,8 @@
 
   The node already supported an alignment. With 16 in the stand-in, 31 of its 193 tests failed, but none by a panic of the node or a wrong answer. The failures that I read count tokens exactly or derive keys themselves.
   One opt-in privacy test (pasted templates) saw a job end 0.3 s apart, against a limit of 0.1 s. Its cause was not traced.
-- **One checkpoint.** Those 8 tokens are a third of a warm question. So the sequence remembers the unrounded rows of the one slice in which the last truncation fell. From the second question on, a repeated system text costs nothing.
+- **One checkpoint.** Those 8 tokens are a third of a warm question. So the sequence remembers the unrounded rows of the one slice in which the last truncation fell. From the second question on, a repeated system text costs nothing,
+  unless the idle box preloads another conversation in between. With 1.5 s between questions, 3 of 5 kept the checkpoint. Keeping it across imports would let it outlive the provenance and the cache salt of its tokens.
   The node still decides which tokens a prompt may reuse, so the checkpoint adds no timing channel between private and shared text.
 - **Snapshots and decoded blocks share the state's immutable slices,** instead of copying them. Their limits stay in bytes, and so hold twice the tokens.
 - **Our own samplers.** llama.cpp's use the C library's `expf`, an unstable sort and the C++ library's distributions. Ours use the `libm` crate, a total order and BLAKE3's output stream.
