@@ -26,3 +26,22 @@
 - **The check at load time** has 69 tokens instead of 3 times 128 and imports. It no longer decides anything for our backend, but its digest stays in the fingerprint: a CPU that computes wrongly shares nothing.
 - **`calibrate` anchors on llama.cpp.** It used to scale each model's `f16` prefill to 43 tokens/s, which would hide any gain and make all models equally fast.
   It now times SmolLM2-135M on llama.cpp's backend with the settings of 0.7.0, alternately with the subject on AVX2.
+
+## The profiles
+
+`kvmesh-lab calibrate --thread-count 1`, with AVX2 on a Zen 5 VM at a load average of 60 to 80. The reference ran at 137 to 158 tokens/s there. At a lower load it ran at 194 to 229, against 192 for 0.7.0's own program.
+
+| Model | Prefill time over the reference's | Tokens/s on a box | Import (ms per token) | Bytes per token |
+| --- | --- | --- | --- | --- |
+| SmolLM2-135M, 0.7.0 | 1.07 | 40 | 0.88 | 2,830 |
+| SmolLM2-135M | 0.36 | 119 | 0.34 | 3,301 |
+| granite-4.0-350m Q8_0 | 0.81 | 53 | 0.50 | 5,312 |
+| granite-4.0-350m Q5_0, twice | 1.03, 1.03 | 41 | 0.40, 0.36 | 5,427 |
+
+A first series at the lower load gave 90, 41 and 25 tokens/s. Its kernels had debug assertions and overflow checks, so the share of the load in that difference is unknown. Measure again on an idle machine.
+The profile of `f16` state was removed, because no box has that size any more.
+
+## Across versions and CPUs
+
+- A data directory of 0.7.0 with a recurring prompt was opened by this version. Its old blocks were gone and the prompt's were rebuilt within 10 s, without a request.
+- In a mesh of three x86-64 boxes and two aarch64 ones under QEMU (Cortex-A53 and A76), the latter fetched 608 and 352 tokens of coded state, and sampled the same 12 tokens with the same seed.
