@@ -26,6 +26,8 @@ pub(super) struct CallPolicy {
 impl CallPolicy {
     /// The first request of a quorum read. It fails after 6 s of silence.
     pub const READ: Self = Self::new(Priority::Immediate, 5, 1000, 1000);
+    /// The same for a member that is replaced if it is silent. A path of 14 hops loses four round trips in ten.
+    pub const PROBE: Self = Self::new(Priority::Immediate, 12, 350, 350);
     /// The same for a read that no request waits for.
     pub const BACKGROUND_READ: Self = Self::new(Priority::Deadline, 4, 1000, 2000);
     /// Its further requests. The peer has just responded, so its silence is loss.

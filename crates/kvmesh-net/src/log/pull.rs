@@ -91,6 +91,12 @@ impl Log {
         self.merge_since(peer, self.count_started_merges()).await
     }
 
+    /// Like [`Self::merge_with`], with more attempts in less time.
+    pub(crate) async fn probe_peer(&self, peer: NodeId) -> Option<PeerState> {
+        self.share_merge(peer, self.count_started_merges(), CallPolicy::PROBE)
+            .await
+    }
+
     pub(super) fn count_started_merges(&self) -> u64 {
         self.inner.merges.started_count.load(Ordering::Relaxed)
     }
@@ -98,6 +104,15 @@ impl Log {
     /// Like [`Self::merge_with`], but a voter's merge also counts if it began before this call, and
     /// after [`Self::count_started_merges`] returned `first_number`.
     pub(super) async fn merge_since(&self, peer: NodeId, first_number: u64) -> Option<PeerState> {
+        self.share_merge(peer, first_number, CallPolicy::READ).await
+    }
+
+    async fn share_merge(
+        &self,
+        peer: NodeId,
+        first_number: u64,
+        first_policy: CallPolicy,
+    ) -> Option<PeerState> {
         if peer == self.local_id() {
             return Some(self.get_peer_state());
         }
@@ -112,7 +127,7 @@ impl Log {
         }
         let number = merges.started_count.fetch_add(1, Ordering::Relaxed);
         let result = self
-            .pull_entries(peer, CallPolicy::READ, CallPolicy::CONTINUED_READ)
+            .pull_entries(peer, first_policy, CallPolicy::CONTINUED_READ)
             .await;
         merges.results.lock().insert(peer, (number, result));
         result

@@ -15,7 +15,7 @@ use crate::mesh::calls::RetryPolicy;
 use crate::mesh::handle::Mesh;
 use crate::operator::{ChangeError, ChangeTarget, MAX_PROBED_BOX_COUNT, Request, Response};
 
-/// Covers four attempts. A member that misses them is replaced, which costs only traffic.
+/// Covers ten attempts. A member that misses them is replaced, which costs ten packets per box.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(3500);
 
 impl ChangeTarget for Mesh {
@@ -302,7 +302,7 @@ impl Mesh {
     pub async fn probe_boxes(&self, ids: &[NodeId]) -> Vec<NodeId> {
         let _exemption = self.transport().create_breaker_exemption();
         let probes = ids.iter().map(|&id| async move {
-            let result = timeout(PROBE_TIMEOUT, self.log().merge_with(id)).await;
+            let result = timeout(PROBE_TIMEOUT, self.log().probe_peer(id)).await;
             (!result.ok()??.is_save_failing).then_some(id)
         });
         join_all(probes).await.into_iter().flatten().collect()
