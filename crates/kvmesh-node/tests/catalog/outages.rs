@@ -112,7 +112,13 @@ fn check_revocation_offer(has_probe: bool) {
         let mesh = &cluster.nodes[RETURNING].mesh;
         assert!(!mesh.is_revoked(&revoked_id));
 
+        // The isolated box asks a random member each second, so only the probe may begin an exchange.
+        let (mut is_probe_due, mut has_reply) = (has_probe, false);
         (cluster.network).set_packet_filter(move |packet| {
+            if (packet.source, packet.destination) == (RETURNING, probed_index) {
+                return std::mem::take(&mut is_probe_due) || has_reply;
+            }
+            has_reply |= (packet.source, packet.destination) == (probed_index, RETURNING);
             packet.destination != RETURNING || packet.source == probed_index
         });
         // The format version, the code of `Probe`, and its empty padding.
