@@ -819,3 +819,21 @@ The same model found [W85](bugs/W85-quoted-number-replaced.md) and [H47](bugs/H4
 `fuzz/run` did not link, because it instrumented the build scripts. The target `grammar` then passed 62,605 inputs in 2 minutes.
 
 After the objection to `943444fc`, its original test is back as the expected failure of [P116](bugs/P116-lost-first-request-to-a-distant-neighbor.md).
+
+## Tests changed with zones, the backend, the codec and the airtime budget
+
+A model that had written none of them read these commits. It ran only the test whose figure it gives.
+
+| Commits | Verdict |
+| --- | --- |
+| `ccc987c2`, `080b39e2`, `0c3ec282`, `a7872da5` | **Stricter,** or new checks |
+| `9f85de38`, `e9a874c8`, `e98e4976`, `ea3aedff`, `49ab1d60`, `d06bed8b` | Kept. They follow an interface, a setup or a stored digest |
+| `1956defe` | Accepted, with the same limit. P92's scenario is no longer run for a model on llama.cpp's backend, which reuses no answers |
+| `9e364b02` | Accepted. That test no longer compares sampled free strings of a JSON answer |
+| `f8068030` | Accepted: old state must be refused, because the fingerprint has changed. The coded state's bound goes from an eighth of `f16` to a third of 8 bits, which allows about 40 % more. The real model's `q8` case is gone |
+| `655c8a7e`, `b1e78b64` | Accepted. One zone is checked as before. The exemption for a text that no node has applies only to entries between zones |
+| `49c0804c` | Accepted: lookups search a stale summary, and the limits are the same. No check bounds how long a catalog keeps one |
+| `9f580938` | The promise has changed, but **the test is loose:** it measures 2.6 % against 10 %, so three times the traffic would pass. P7's row also covered publications without faults, which the limit of 250 packets/s still includes |
+
+`4cb0d6a8` changed `test_small_machine.py`, and `cc4fe24d` the setup of `zones.rs`, outside a commit of their own. The first passes the same limit and assertions through a helper, and the second follows an interface.
+Three changes have had no independent review: `fa543448`, `0704ec35`, and the packet filter of `box_that_probes_for_neighbors_is_offered_a_recent_revocation`.

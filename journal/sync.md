@@ -77,9 +77,11 @@ Simulator, one run each unless stated:
 | | Before | After |
 | --- | --- | --- |
 | Fuzz seeds 0 to 299: worst revocation; worst recovery from a power cut | 13.0 s; 32.2 s | 12.0 s; 32.6 s |
+| The same: seeds that fail | 0 | 1, which also failed without this change ([P110](bugs/P110-half-of-a-publication.md)) |
 | A revocation on sides of 2, 10 and 24 among 200 boxes | 5.2, 9.7, 9.3 s | 6.0, 7.9, 11.7 s |
 | The same after the partition changes, sides of 40, 21 and 5 | 2.1, 2.4, 2.1 s | 0.2, 6.8, 21.7 s |
 | A revocation whose push is lost, behind a minute of downloads, three seeds | 3.7 to 5.5 s | 0.3 to 0.6 s |
+| A revocation on random sides of 2 to 300 among 600 boxes, worst of 35 trials | 33 s, on an earlier build | 37 s |
 | A closure among 100 boxes | 1,207 packets | 972 |
 | 100 boxes join at once | 22 s, 14,423 packets | 28 s, 13,574 |
 
@@ -106,8 +108,11 @@ Seven simulated tests failed after this change. Each was run with 8 or 12 other 
 | `box_that_reaches_only_one_distant_member_marks_a_replaced_text` | 2 of 12 | A read counted attempts from the outage as round-trip time, and waited a second beyond its quorum |
 | `box_without_the_dictionary_gets_the_whole_batch` | 1 of 12 | A distant peer delivered the entries, and the nearby offers were forgotten. Those peers are now holders of the blobs |
 | `boxes_that_change_their_model_find_each_other_without_a_search` | 0 of 12; 3 of 12 after | The test counted another box's probe as a search |
-| The expected failure of P116 | Passed in 12 of 12 | |
+| The expected failure of P116 | Passed in 12 of 12 | It reproduces only with one seed |
 | `one_off_templates_of_one_member_take_a_bounded_share_of_the_background_budget` | 2 of 8 | Not traced |
+
+Two more failed after the next change of timing. In one, a running quorum member lost all four probes and was replaced, which cost 11 packets per box; it now gets ten.
+The other had a control case that an isolated box's own comparisons could fail.
 
 ### Size
 

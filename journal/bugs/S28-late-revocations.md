@@ -33,4 +33,6 @@ A response that names members near the joining box would not help, because no re
 If 300 of 600 boxes first join at once on ordinary links, the last gets a revocation after 120 s too.
 In seed 8103 of 600 boxes, 58 first join at once while the join address's links lose 10 %, and one takes 61.2 s. An earlier build took 48.2 s; the difference was not traced.
 
+Pulling revocations before closures and members [did not help](../sync.md) either: the saved case takes 193 s. Its late boxes probably still get no response, which was not traced again.
+
 **Test.** `test_known_issue[S28]`.
