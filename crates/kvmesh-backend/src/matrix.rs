@@ -37,10 +37,14 @@ pub enum Format {
     /// `code * p0 + p1`.
     Offset4,
     Offset5,
+    /// What `unpack_tile` writes: a byte per code, and an f32 scale and offset per row.
+    Unpacked,
+    /// The same with a scale and an offset for each run of 16 columns.
+    UnpackedRuns,
 }
 
 impl Format {
-    pub const ALL: [Self; 7] = [
+    pub const ALL: [Self; 9] = [
         Self::Signed8,
         Self::Nonlinear4,
         Self::Centered4,
@@ -48,27 +52,35 @@ impl Format {
         Self::Centered6,
         Self::Offset4,
         Self::Offset5,
+        Self::Unpacked,
+        Self::UnpackedRuns,
     ];
 
     /// Also the number of planes per panel.
     pub const fn count_code_bits(self) -> usize {
         match self {
-            Self::Signed8 => 8,
+            Self::Signed8 | Self::Unpacked | Self::UnpackedRuns => 8,
             Self::Nonlinear4 | Self::Centered4 | Self::Offset4 => 4,
             Self::Centered5 | Self::Offset5 => 5,
             Self::Centered6 => 6,
         }
     }
 
-    const fn count_parameters(self) -> usize {
+    const fn count_parameter_lines(self) -> usize {
         match self {
             Self::Centered6 | Self::Offset4 | Self::Offset5 => 2,
+            Self::Unpacked => 4,
+            Self::UnpackedRuns => 8,
             _ => 1,
         }
     }
 
     pub const fn count_group_lines(self) -> usize {
-        2 * self.count_code_bits() + self.count_parameters()
+        2 * self.count_code_bits() + self.count_parameter_lines()
+    }
+
+    const fn has_run_scales(self) -> bool {
+        matches!(self, Self::Centered6 | Self::UnpackedRuns)
     }
 
     const fn get_encoding(self) -> Encoding {
@@ -116,7 +128,7 @@ impl Format {
     /// Returns the codes of columns `16 * run + 4 * quad` onward, in this format's encoding.
     #[inline(always)]
     fn load_quad<S: Simd>(self, simd: S, planes: &[Line], run: usize, quad: usize) -> S::Vector {
-        if self == Self::Signed8 {
+        if self.count_code_bits() == 8 {
             return simd.load_line(&planes[4 * run + quad]);
         }
         let nibbles = simd.load_line(&planes[quad]).shift_left(-4 * run as i32);
@@ -148,9 +160,14 @@ impl Format {
         panel: usize,
         run: usize,
     ) -> (S::Vector, S::Vector) {
+        let run = if self.has_run_scales() { run } else { 0 };
+        if matches!(self, Self::Unpacked | Self::UnpackedRuns) {
+            let lines = &group[16 + 4 * run + 2 * panel..];
+            return (simd.load_line(&lines[0]), simd.load_line(&lines[1]));
+        }
         let lines: &[[[u16; LANE_COUNT]; 2]] =
             bytemuck::cast_slice(&group[2 * self.count_code_bits()..]);
-        let scale = simd.load_f16(&lines[if self == Self::Centered6 { run } else { 0 }][panel]);
+        let scale = simd.load_f16(&lines[run][panel]);
         let offset = match self {
             Self::Signed8 | Self::Nonlinear4 => simd.splat(0.0),
             Self::Offset4 | Self::Offset5 => simd.load_f16(&lines[1][panel]),
@@ -212,6 +229,60 @@ impl Matrix {
     }
 }
 
+/// Returns an equivalent tile that is faster to multiply, in `buffer`, or else `tile` itself.
+#[inline(never)]
+pub fn unpack_tile<'a, S: Simd>(
+    simd: S,
+    format: Format,
+    tile: &'a [Line],
+    buffer: &'a mut Vec<Line>,
+) -> (Format, &'a [Line]) {
+    macro_rules! dispatch_format {
+        ($($format:ident)*) => {
+            match format {
+                $(Format::$format => vectorize!(simd, unpack_groups(simd, Format::$format, tile, buffer)),)*
+                _ => return (format, tile),
+            }
+        };
+    }
+    (
+        dispatch_format!(Centered4 Centered5 Centered6 Offset4 Offset5),
+        buffer,
+    )
+}
+
+#[inline(always)]
+fn unpack_groups<S: Simd>(
+    simd: S,
+    format: Format,
+    tile: &[Line],
+    buffer: &mut Vec<Line>,
+) -> Format {
+    let (unpacked, run_count) = match format.has_run_scales() {
+        true => (Format::UnpackedRuns, 2),
+        false => (Format::Unpacked, 1),
+    };
+    let groups = tile.chunks_exact(format.count_group_lines());
+    buffer.resize(groups.len() * unpacked.count_group_lines(), Line::ZERO);
+    for (group, output) in groups.zip(buffer.chunks_exact_mut(unpacked.count_group_lines())) {
+        unroll!(panel < 2, {
+            let planes = &group[panel * format.count_code_bits()..];
+            unroll!(run < 2, {
+                unroll!(quad < 4, {
+                    output[8 * panel + 4 * run + quad] =
+                        format.load_quad(simd, planes, run, quad).to_line();
+                });
+                if run < run_count {
+                    let (scale, offset) = format.load_parameters(simd, group, panel, run);
+                    output[16 + 4 * run + 2 * panel] = scale.to_line();
+                    output[17 + 4 * run + 2 * panel] = offset.to_line();
+                }
+            });
+        });
+    }
+    unpacked
+}
+
 /// Multiplies one tile with as many rows of `inputs` as `output` has elements, at most
 /// `S::TILE_TOKENS`. Meanwhile it prefetches `upcoming_lines`.
 #[inline(never)]
@@ -242,7 +313,7 @@ pub fn multiply_tile<S: Simd>(
             }
         };
     }
-    dispatch_format!(0 1 2 3 4 5 6)
+    dispatch_format!(0 1 2 3 4 5 6 7 8)
 }
 
 /// Integer sums are exact, and each row accumulates its groups in ascending order in its own lane.
@@ -277,7 +348,7 @@ fn multiply_panels<S: Simd, const FORMAT: usize, const PANELS: usize, const TOKE
         }
         let mut sums = zeros;
         unroll!(run < 2, {
-            if format == Format::Centered6 {
+            if format.has_run_scales() {
                 sums = zeros;
             }
             simd.add_products(
@@ -288,7 +359,7 @@ fn multiply_panels<S: Simd, const FORMAT: usize, const PANELS: usize, const TOKE
                 inputs,
                 run,
             );
-            if run == 1 || format == Format::Centered6 {
+            if run == 1 || format.has_run_scales() {
                 unroll!(panel < PANELS, {
                     let (scale, offset) =
                         format.load_parameters(simd, group, first_panel + panel, run);
@@ -296,7 +367,7 @@ fn multiply_panels<S: Simd, const FORMAT: usize, const PANELS: usize, const TOKE
                         let (input, total) = (inputs[token], &mut totals[token][panel]);
                         let sum = sums[token][panel].convert_integers();
                         *total = sum.mul_add(scale * simd.splat(input.scale), *total);
-                        if format == Format::Centered6 {
+                        if format.has_run_scales() {
                             *total = offset.mul_add(simd.splat(input.run_sums[run]), *total);
                         } else if encoding == Encoding::Small {
                             *total = offset.mul_add(simd.splat(input.sum), *total);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::matrix::{Activations, Matrix, TileOutput, multiply_tile};
+use crate::matrix::{Activations, Format, Matrix, TileOutput, multiply_tile, unpack_tile};
 use crate::pool::{Pool, SharedSlice};
 use crate::quantize::quantize_groups;
 use crate::rows::Gate;
@@ -10,6 +10,8 @@ use crate::simd::{LANE_COUNT, Lanes, Line, MAX_TILE_TOKENS, Simd, Vector};
 
 /// How far the products of one token prefetch ahead. More would reach into another thread's tiles.
 const PREFETCH_LINES: usize = 64;
+/// With this many passes over a tile, unpacking its codes once costs less than doing so in each.
+const MIN_UNPACKED_PASSES: usize = 4;
 /// A thread gets several tasks only if each has this many groups, times tokens.
 const MIN_TASK_GROUPS: usize = 8192;
 
@@ -19,6 +21,13 @@ pub struct Operands<'a> {
     pub weights: &'a [Line],
     pub inputs: &'a [Activations],
     pub token_count: usize,
+}
+
+struct Tile<'a> {
+    format: Format,
+    lines: &'a [Line],
+    upcoming_lines: &'a [Line],
+    group_count: usize,
 }
 
 /// Divides `0..count` into `part_count` ranges whose lengths differ by at most 1.
@@ -53,34 +62,53 @@ impl Operands<'_> {
         self.token_count.div_ceil(S::TILE_TOKENS)
     }
 
+    #[inline(always)]
+    fn prepare_tile<'a, S: Simd>(
+        &'a self,
+        simd: S,
+        matrix: &Matrix,
+        tile: usize,
+        buffer: &'a mut Vec<Line>,
+    ) -> Tile<'a> {
+        let range = matrix.locate_tiles(tile..tile + 1);
+        let distance = if self.token_count == 1 {
+            PREFETCH_LINES
+        } else {
+            range.len()
+        };
+        let upcoming_lines = self
+            .weights
+            .get(range.start + distance..range.end + distance)
+            .unwrap_or_default();
+        let (format, lines) = match self.count_passes::<S>() {
+            MIN_UNPACKED_PASSES.. => unpack_tile(simd, matrix.format, &self.weights[range], buffer),
+            _ => (matrix.format, &self.weights[range]),
+        };
+        Tile {
+            format,
+            lines,
+            upcoming_lines,
+            group_count: matrix.count_groups(),
+        }
+    }
+
     /// Multiplies a tile with the tokens of one pass, and prefetches that pass's share of what follows.
     #[inline(always)]
     fn run_pass<S: Simd>(
         &self,
         simd: S,
-        matrix: &Matrix,
-        tile: usize,
+        tile: &Tile,
         pass: usize,
         output: &mut [TileOutput; MAX_TILE_TOKENS],
     ) -> Range<usize> {
-        let (pass_count, lines) = (
-            self.count_passes::<S>(),
-            matrix.locate_tiles(tile..tile + 1),
-        );
+        let pass_count = self.count_passes::<S>();
         let tokens = get_part(self.token_count, pass_count, pass);
-        let distance = if self.token_count == 1 {
-            PREFETCH_LINES
-        } else {
-            lines.len()
-        };
-        let upcoming_lines = (self.weights.get(lines.start + distance..))
-            .and_then(|weights| weights.get(get_part(lines.len(), pass_count, pass)));
         multiply_tile(
             simd,
-            matrix.format,
-            &self.weights[lines],
-            &self.inputs[tokens.start * matrix.count_groups()..],
-            upcoming_lines.unwrap_or_default(),
+            tile.format,
+            tile.lines,
+            &self.inputs[tokens.start * tile.group_count..],
+            &tile.upcoming_lines[get_part(tile.upcoming_lines.len(), pass_count, pass)],
             &mut output[..tokens.len()],
         );
         tokens
@@ -106,11 +134,13 @@ impl Operands<'_> {
             |mut tiles| {
                 vectorize!(simd, {
                     let mut totals = [[[0.0; LANE_COUNT]; 2]; MAX_TILE_TOKENS];
+                    let mut buffer = Vec::new();
                     for (matrix, output) in &products {
                         let row_tiles = matrix.count_tiles();
                         for tile in tiles.start..tiles.end.min(row_tiles) {
+                            let weights = self.prepare_tile(simd, matrix, tile, &mut buffer);
                             for pass in 0..self.count_passes::<S>() {
-                                let tokens = self.run_pass(simd, matrix, tile, pass, &mut totals);
+                                let tokens = self.run_pass(simd, &weights, pass, &mut totals);
                                 for (token, totals) in tokens.zip(&totals) {
                                     let index = token * row_tiles + tile;
                                     // SAFETY: no other task has this tile.
@@ -141,10 +171,13 @@ impl Operands<'_> {
             vectorize!(simd, {
                 let mut gates = [[[0.0; LANE_COUNT]; 2]; MAX_TILE_TOKENS];
                 let mut ups = gates;
+                let (mut gate_buffer, mut up_buffer) = (Vec::new(), Vec::new());
                 for tile in tiles {
+                    let gate_tile = self.prepare_tile(simd, gate_matrix, tile, &mut gate_buffer);
+                    let up_tile = self.prepare_tile(simd, up_matrix, tile, &mut up_buffer);
                     for pass in 0..self.count_passes::<S>() {
-                        self.run_pass(simd, gate_matrix, tile, pass, &mut gates);
-                        let tokens = self.run_pass(simd, up_matrix, tile, pass, &mut ups);
+                        self.run_pass(simd, &gate_tile, pass, &mut gates);
+                        let tokens = self.run_pass(simd, &up_tile, pass, &mut ups);
                         for (gates, ups) in gates[..tokens.len()].iter().zip(&mut ups) {
                             for panel in 0..2 {
                                 let factor = gate.apply(simd, simd.load(&gates[panel]));
