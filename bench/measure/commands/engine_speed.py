@@ -110,7 +110,7 @@ def list_tool_cases(seed: int) -> Iterator[tuple[str, dict[str, Any]]]:
 
 
 def format_samples(values: list[float]) -> str:
-    return f"{statistics.median(values):.4g} ({min(values):.4g} to {max(values):.4g})"
+    return f"{statistics.median(values):.2f} ({min(values):.2f} to {max(values):.2f})"
 
 
 def measure_case(name: str, request: dict[str, Any], urls: list[str], samples: Samples) -> None:
