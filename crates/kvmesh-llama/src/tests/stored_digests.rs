@@ -67,3 +67,12 @@ fn real_model_gives_the_stored_digests() {
         .map(|state_format| hash_answer(&get_real_model_path(), state_format));
     assert_eq!(actual, ["eb3e76452b0f0e97", "d5ba8422f46045ee"]);
 }
+
+#[test]
+#[ignore = "requires scripts/get-model.sh"]
+fn default_model_has_coded_state_and_gives_the_stored_digest() {
+    let path = get_real_model_path().with_file_name("granite-4.0-350m-Q5_0.gguf");
+    let (info, ..) = load_with_settings(&path, StateFormat::Coded, 2);
+    assert_eq!(info.uncoded_state_reason, None);
+    assert_eq!(hash_answer(&path, StateFormat::Coded), "f696eb58b02fc5bb");
+}
