@@ -47,8 +47,9 @@ pub fn run_command(Command::Calibrate(options): Command, output: Output) -> anyh
         &options.model_path,
         get_calibration_path(&options.model_path),
     );
-    std::fs::File::open(model_path)
+    let metadata = (model_path.metadata())
         .with_context(|| format!("cannot read the model file {}", model_path.display()))?;
+    anyhow::ensure!(metadata.is_file(), "{} is not a file", model_path.display());
     let describe_failure = || format!("cannot write {}", path.display());
     // Fails before the minutes of work, not after them.
     tempfile::NamedTempFile::new_in(std::path::absolute(&path)?.with_file_name(""))
