@@ -189,7 +189,7 @@ fn damaged_records_give_an_error_or_bounded_values_with_every_kernel() {
 
 /// Boxes share state only if their calibrations and records are equal, whatever their CPUs are.
 #[test]
-fn calibration_and_records_have_the_same_bytes_everywhere() {
+fn calibration_and_records_give_the_stored_digest() {
     for thread_count in [1, 3] {
         let pool = rayon::ThreadPoolBuilder::new()
             .num_threads(thread_count)
