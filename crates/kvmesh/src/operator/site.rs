@@ -4,8 +4,8 @@ use anyhow::{Context, bail};
 use clap::Args;
 use futures::executor::block_on;
 use kvmesh_core::identity::NodeId;
-use kvmesh_log::ZoneId;
 use kvmesh_log::zones::{Zone, list_zones};
+use kvmesh_log::{NameHash, ZoneId};
 use kvmesh_net::operator::{MAX_CONCURRENT_ZONE_COUNT, Snapshot, find_route};
 
 use super::requests::fetch_snapshot;
@@ -32,6 +32,8 @@ pub struct ZoneSnapshot<'a> {
     pub id: ZoneId,
     pub zone: &'a Zone,
     pub snapshot: anyhow::Result<Snapshot>,
+    /// `None` without a route.
+    pub client: Option<Client>,
 }
 
 impl Site {
@@ -90,16 +92,21 @@ impl Site {
             None => &self.zones,
         };
         Ok(map_zones(zones, |(id, zone)| {
-            let connect = || connect_to_zone(&self.client_options, &self.snapshot, *id, &[]);
+            let (snapshot, client) =
+                match connect_to_zone(&self.client_options, &self.snapshot, *id, &[]) {
+                    Ok(client) => (fetch_snapshot(&client), Some(client)),
+                    Err(error) => (Err(error), None),
+                };
             ZoneSnapshot {
                 id: *id,
                 zone,
-                snapshot: connect().and_then(|client| fetch_snapshot(&client)),
+                snapshot,
+                client,
             }
         }))
     }
 
-    /// Returns the one zone for which `is_match` holds, or else that of the command's box. Unless
+    /// Returns the one zone that `option` names, or else for which `is_match` holds. Unless
     /// `is_unique`, another zone could match too, so all must respond.
     pub fn search_zones(
         &self,
@@ -124,8 +131,20 @@ impl Site {
                 "nothing was changed: the zone {:?} does not respond, and may have {subject:?}; pass --zone",
                 zone.zone.name
             ),
-            _ => Ok(self.snapshot.zone),
+            _ => bail!(
+                "nothing was changed: no zone lists {subject:?}; pass --zone if it belongs to one nevertheless"
+            ),
         }
+    }
+
+    /// Whether a resident of any zone that responds has named the template `name`.
+    pub fn has_named_template(&self, name: &str) -> anyhow::Result<bool> {
+        let name_hash = Some(NameHash::compute(name));
+        let zones = select_reachable_zones(self.fetch_zones(&ZoneOption { zone_name: None })?)?;
+        let mut keys = zones
+            .iter()
+            .flat_map(|(_, snapshot)| snapshot.register.iter_keys(..));
+        Ok(keys.any(|key| key.get_author().is_some() && key.get_name_hash() == name_hash))
     }
 }
 

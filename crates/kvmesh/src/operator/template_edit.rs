@@ -16,6 +16,7 @@ use serde_json::json;
 
 use super::journal::{UnconfirmedEdit, warn_if_unsaved};
 use super::session::{ChangeOptions, OperatorSession};
+use super::site::Site;
 use super::template_plan::Action;
 use super::template_preview::{format_diff, preview_adoption, preview_cost};
 use super::template_readiness::wait_until_prepared;
@@ -154,13 +155,18 @@ pub fn remove_named_template(
     output: Output,
 ) -> anyhow::Result<()> {
     let session = OperatorSession::open(&options.change_options, true)?;
+    let is_in_other_zone = || {
+        let site = Site::fetch(&options.change_options.viewer_options.client_options)?;
+        anyhow::Ok(site.has_several_zones() && site.has_named_template(name)?)
+    };
     // An unconfirmed removal can be repeated.
     ensure!(
         (naming::fetch_templates(&session.client)?.iter()).any(|template| template.name == name)
             || session
                 .register
                 .get_effective(&Key::Template(NameHash::compute(name)))
-                .is_some(),
+                .is_some()
+            || is_in_other_zone()?,
         "no resident's template is named {name:?}; `kvmesh template list` lists them"
     );
     let result = json!({"name": name, "action": "remove", "is_confirmed": !options.dry_run});

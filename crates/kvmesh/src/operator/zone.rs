@@ -8,7 +8,7 @@ use futures::executor::block_on;
 use kvmesh_log::ZoneId;
 use kvmesh_log::zones::{SiteInventory, Zone, validate_zone_name};
 use kvmesh_net::mesh::Invitation;
-use kvmesh_net::operator::{Snapshot, find_route};
+use kvmesh_net::operator::{Snapshot, find_route, identify_gateways};
 use serde_json::json;
 
 use super::requests::fetch_snapshot;
@@ -79,6 +79,10 @@ fn create_zone(
     let (snapshot, mut register) = (fetch_snapshot(&session.client)?, session.register.clone());
     let change = (session.operator).sign_new_zone(&snapshot, &register, name, addresses)?;
     let had_zones = Zone::from_register(&register, ZoneId::FIRST).is_some();
+    let state = match Zone::from_register(&register, ZoneId::from_name(name)) {
+        Some(_) => "already exists",
+        None => "is created",
+    };
     register.extend(change.entries.iter().cloned());
     session.submit_addition(change)?;
     let address_option = match addresses {
@@ -88,7 +92,7 @@ fn create_zone(
         _ => "",
     };
     let mut text = format!(
-        "Created the zone {name:?}. To enrol its boxes, run: kvmesh invite FILE --zone {name}{address_option}"
+        "The zone {name:?} {state}. To enrol its boxes, run: kvmesh invite FILE --zone {name}{address_option}"
     );
     if let Some(first_zone) = Zone::from_register(&register, ZoneId::FIRST).filter(|_| !had_zones) {
         text += &format!(
@@ -162,16 +166,26 @@ fn list_zones(options: &ViewerOptions, output: Output) -> anyhow::Result<()> {
             Some(_) if !zone.is_linked => "new; close its invitation",
             Some(_) => "up to date",
         };
+        let identification =
+            (result.client.as_ref()).and_then(|client| block_on(identify_gateways(client)).ok());
+        let responders = identification.unwrap_or_default();
         let (mut descriptions, mut gateways) = (Vec::new(), Vec::new());
         for gateway in &zone.gateways {
             let mut members = members.iter().flat_map(|members| members.iter());
             let member = members.find(|member| Some(member.id) == gateway.id);
             let label = member.map(|member| &member.label);
-            descriptions.push(match label {
-                Some(label) => format!("{} ({label})", gateway.address),
-                None => gateway.address.to_string(),
+            let is_responsive = responders
+                .iter()
+                .any(|(address, _)| *address == gateway.address);
+            let mut notes = Vec::from_iter(label.map(String::as_str));
+            notes.extend((!is_responsive).then_some("no member responds"));
+            descriptions.push(match notes.join("; ") {
+                notes if notes.is_empty() => gateway.address.to_string(),
+                notes => format!("{} ({notes})", gateway.address),
             });
-            gateways.push(json!({"address": gateway.address, "id": gateway.id, "label": label}));
+            gateways.push(json!({
+                "address": gateway.address, "id": gateway.id, "label": label, "is_responsive": is_responsive,
+            }));
         }
         let box_count = members.map(|members| members.len());
         table.push([

@@ -16,7 +16,7 @@ use super::poller::{PollOutcome, PollResult};
 use super::problems::{MeshSummary, find_problems};
 use super::quorum::list_quorum_warnings;
 use super::report::BoxReport;
-use super::site::ZoneStatus;
+use super::site::{ZoneStatus, describe_lost_gateways};
 use super::waits::{WaitReport, WaitSummary, describe_cause};
 use super::{Poller, Problem, ProblemKind, Reporter};
 use crate::label::{create_sort_key, find_duplicates, normalize_label};
@@ -555,6 +555,7 @@ fn list_warnings(mesh: &Mesh, members: &[Arc<Member>], boxes: &[BoxStatus]) -> V
             )
         })
     });
+    warnings.extend(describe_lost_gateways(mesh, boxes));
     warnings.extend(list_invitation_warnings(mesh));
     if members.len() > MAX_RECOMMENDED_MEMBER_COUNT {
         warnings.push(format!(

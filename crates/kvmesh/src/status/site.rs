@@ -10,6 +10,7 @@ use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::ZoneId;
+use kvmesh_log::zones::Zone;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::operator::{
     ChangeTarget, MAX_CONCURRENT_ZONE_COUNT, Request, Response, Route, find_route, list_other_zones,
@@ -19,11 +20,12 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::building::{
-    BoxFilter, BuildingStatus, MAX_GROUP_LABEL_COUNT, SLOWEST_BOX_COUNT, sort_boxes, sort_templates,
+    BoxFilter, BoxStatus, BuildingStatus, MAX_GROUP_LABEL_COUNT, SLOWEST_BOX_COUNT, sort_boxes,
+    sort_templates,
 };
 use super::grant::{Grant, GrantLedger, PollGrant};
 use super::waits::{WaitReport, WaitSummary};
-use super::{Poller, Reporter};
+use super::{Poller, ProblemKind, Reporter};
 
 /// A zone without a route is not tried again for this long, because each attempt delays the view.
 const RETRY_INTERVAL: Duration = Duration::from_secs(15);
@@ -200,6 +202,28 @@ impl SiteViewer {
             }
         }
     }
+}
+
+/// Warns while the zone's other gateways still hide the loss of one.
+pub(super) fn describe_lost_gateways(mesh: &Mesh, boxes: &[BoxStatus]) -> Option<String> {
+    let log = mesh.log();
+    let mut zone = log.read(|register| Zone::from_register(register, log.zone()))?;
+    let is_running = |status: &BoxStatus| {
+        (status.problems.iter()).all(|problem| problem.code != ProblemKind::Unreachable)
+    };
+    zone.gateways.retain(|gateway| {
+        !boxes
+            .iter()
+            .any(|status| Some(status.id) == gateway.id && is_running(status))
+    });
+    (zone.is_linked && !zone.gateways.is_empty()).then(|| {
+        format!(
+            "The gateways at {:?} are off, revoked or not listed. Without any gateway, the zone gets no changes. \
+             Start or replace them, or name others with `kvmesh zone update {}`.",
+            zone.list_addresses(),
+            zone.name
+        )
+    })
 }
 
 impl BuildingStatus {

@@ -116,6 +116,14 @@ fn edits_lists_and_the_building_view_cover_both_zones() {
     assert_eq!(status["totals"]["usage_box_count"], 6, "{status}");
     assert_eq!(status["templates"][0]["received_count"], 6);
     assert_eq!(status["slowest_boxes"][0]["label"], "east/2A");
+    let path = site.east_boxes[2].write_file("garden.txt", "Water the roses.");
+    let naming = site.east_boxes[2].run_json_command(&["template", "name", &path, "--yes"]);
+    site.run_command(&[
+        "template",
+        "remove",
+        naming["name"].as_str().unwrap(),
+        "--yes",
+    ]);
     // A resident sees neither the other zone nor any usage.
     let status = site.east_boxes[0].run_json_command(&["status", "--building"]);
     assert_eq!(status["totals"]["box_count"], 3);
@@ -150,6 +158,16 @@ fn zone_without_gateways_is_named_and_catches_up_through_a_new_one() {
 fn gateway_of_another_zone_is_revoked_by_its_label() {
     let site = Site::start(4);
     site.assert_failure(&["revoke", "0A", "--yes"], 1, "pass --zone");
+    // It could belong to either zone.
+    let unlisted_id = crate::harness::create_credentials("unlisted")
+        .key_pair
+        .public_key()
+        .to_string();
+    site.assert_failure(
+        &["revoke", &unlisted_id, "--allow-unlisted", "--yes"],
+        1,
+        "pass --zone",
+    );
     site.run_command(&["revoke", "0A", "--zone", "east", "--yes"]);
     site.east_boxes[3].wait_for_members(3);
     site.publish_text("second");
@@ -161,6 +179,16 @@ fn gateway_of_another_zone_is_revoked_by_its_label() {
         [Value::Null, "1A".into()]
     );
     assert_eq!(list_fields(&zones, "box_count"), [3, 3]);
+
+    assert_eq!(
+        list_fields(&zones[0]["gateways"], "is_responsive"),
+        [false, true]
+    );
+    let warnings = site.run_command(&["status", "--building"])["warnings"].to_string();
+    assert!(
+        warnings.contains("Zone east: The gateways at"),
+        "{warnings}"
+    );
 
     // The last gateway is the only route, but must get no further text either.
     let id = zones[0]["gateways"][1]["id"].as_str().unwrap();
