@@ -114,7 +114,7 @@ BUGS = [
         "a change confirmed before peers save it",
         "confirmed_change",
         "kvmesh-net/src/mesh/server.rs",
-        "!state.unsaved_ids.contains(&announcement.id)",
+        "!state.unsaved_ids.contains(id)",
         "(IS_MUTATED || ORIGINAL)",
     ),
     Bug(
@@ -135,7 +135,7 @@ BUGS = [
         "revocations not passed on",
         "revocation_delay",
         "kvmesh-net/src/mesh/state.rs",
-        "self.link_table.cancel_push(&peer, &record.id);",
+        "ids.push(record.id);",
         "ORIGINAL if record.header.key.topic == Topic::Revocation && IS_MUTATED { continue; }",
     ),
     Bug(
