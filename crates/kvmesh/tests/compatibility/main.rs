@@ -392,6 +392,20 @@ fn random_bytes_in_any_one_file_fail_the_checks() {
 
 /// Keeps those of the relative `paths` that can hold random bytes without failing a check.
 fn retain_undetected_paths(fixture_directory: &Path, paths: &mut Vec<PathBuf>) {
+    let core_count = std::thread::available_parallelism().unwrap().get();
+    let chunk_length = paths.len().div_ceil(core_count.div_ceil(4)).max(1);
+    *paths = std::thread::scope(|scope| {
+        let spawn_thread =
+            |chunk| scope.spawn(move || list_undetected_paths(fixture_directory, chunk));
+        let threads = Vec::from_iter(paths.chunks(chunk_length).map(spawn_thread));
+        (threads
+            .into_iter()
+            .flat_map(|thread| thread.join().unwrap()))
+        .collect()
+    });
+}
+
+fn list_undetected_paths(fixture_directory: &Path, paths: &[PathBuf]) -> Vec<PathBuf> {
     let copy = Building::copy_fixture(fixture_directory);
     let directory = copy.directory.path();
     let run_checks = || {
@@ -400,8 +414,8 @@ fn retain_undetected_paths(fixture_directory: &Path, paths: &mut Vec<PathBuf>) {
         check_recorded_commands(directory);
     };
     run_checks();
-    let mut rng = StdRng::seed_from_u64(1);
-    paths.retain(|path| {
+    let is_undetected = |path: &&PathBuf| {
+        let mut rng = StdRng::seed_from_u64(1);
         let path = directory.join(path);
         let content = fs::read(&path).unwrap();
         let random_bytes = Vec::from_iter(content.iter().map(|_| rng.random::<u8>()));
@@ -409,5 +423,6 @@ fn retain_undetected_paths(fixture_directory: &Path, paths: &mut Vec<PathBuf>) {
         let is_undetected = std::panic::catch_unwind(run_checks).is_ok();
         fs::write(&path, content).unwrap();
         is_undetected
-    });
+    };
+    paths.iter().filter(is_undetected).cloned().collect()
 }
