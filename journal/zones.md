@@ -44,7 +44,7 @@ Replacing or revoking an ordinary box adds no entry while its zone's gateways re
 ## What failed
 
 - The first 200 seeds of `fuzz --estate` had 11 failures. One was [the product's](bugs/P145-entry-with-a-lost-text.md), and ten [the checker's](bugs/X146-checker-ignored-zones.md).
-  After the fixes, 399 of seeds 0 to 399 passed. Seed 328 delayed a prompt by 0.54 s, where 0.5 s are allowed.
+  After the fixes, 399 of seeds 0 to 399 passed. The other is [P147](bugs/P147-prompt-during-an-edit-on-slow-flash.md).
 - A transport that accepts a foreign certificate also passes that peer's datagrams to every service, because only sending was filtered. They are now dropped on arrival, and do not count as contact with the mesh.
 
 ## Limits
