@@ -836,4 +836,5 @@ A model that had written none of them read these commits. It ran only the test w
 | `9f580938` | The promise has changed, but **the test is loose:** it measures 2.6 % against 10 %, so three times the traffic would pass. P7's row also covered publications without faults, which the limit of 250 packets/s still includes |
 
 `4cb0d6a8` changed `test_small_machine.py`, and `cc4fe24d` the setup of `zones.rs`, outside a commit of their own. The first is stricter, with 427 MB instead of 512, and the second follows an interface.
-Three changes have had no independent review: `fa543448`, `0704ec35`, and the packet filter of `box_that_probes_for_neighbors_is_offered_a_recent_revocation`.
+Another model read that reviewer's own three changes. `fa543448` only follows the messages. `ac6d81e2` removes a way to pass by chance.
+`0704ec35` is accepted, but weaker in one respect: a peer that sent the first packet is ignored even if box 10 probes it afterwards.
