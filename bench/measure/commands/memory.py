@@ -93,6 +93,9 @@ def measure_stages(holders: list[Node], node: Node, context_tokens: int, executo
 
     def print_stage(name: str, **details: object) -> None:
         sizes = {"peak_rss_mb": round(read_peak_rss_mb(node.pid)), "child_mb": round(read_child_heap_mb(node.pid))}
+        # The program's own pages can be evicted, so the rest counts against a small box's memory.
+        status = Path(f"/proc/{node.pid}/status").read_text()
+        sizes["file_mb"] = round(1.024e-3 * int(re.findall(r"RssFile:\s*(\d+)", status)[0]))
         print(json.dumps({"stage": name, **sizes, **details}), flush=True)
 
     print_stage("start")

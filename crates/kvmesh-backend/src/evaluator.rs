@@ -113,6 +113,11 @@ impl Evaluator {
         &mut self.pool
     }
 
+    /// Starts with the logits that the last `evaluate` returned.
+    pub fn logits(&self) -> &[f32] {
+        bytemuck::cast_slice(&self.buffers.logits.0)
+    }
+
     /// Appends `tokens` to `state`, and returns the logits of the last `output_count`, row by row.
     /// `is_interrupted` is polled twice per layer. After an error, `state` is unchanged.
     pub fn evaluate(
@@ -194,7 +199,7 @@ impl Evaluator {
         state.raw_slices = raw_slices;
         state.slices.extend(new_slices.into_iter().map(Arc::new));
         state.token_count = positions.end;
-        Ok(&bytemuck::cast_slice(&self.buffers.logits.0)[..output_count * vocabulary_size])
+        Ok(&self.logits()[..output_count * vocabulary_size])
     }
 }
 

@@ -45,8 +45,8 @@ pub struct ModelInfo {
     pub max_snapshot_tokens: usize,
     /// The fetched state that all prompts together may hold until the engine imports it.
     pub max_fetched_bytes: usize,
-    /// Whether the node must keep fewer unsaved blocks.
-    pub has_small_memory: bool,
+    /// The blocks that the node may keep in memory only.
+    pub max_unsaved_bytes: usize,
     /// Measured when the model was loaded. The node refines it.
     pub prefill_tokens_per_s: f64,
     /// Measured and refined likewise.

@@ -7,8 +7,6 @@ use kvmesh_core::block::SLICE_TOKENS;
 
 pub struct CodedState {
     pub codec: Codec,
-    /// By slice. The cache cannot give them back, because it rounds them again.
-    pub records: Vec<Bytes>,
 }
 
 impl CodedState {
@@ -25,8 +23,7 @@ impl CodedState {
         if instruction_set.name() == "scalar" {
             codec = codec.with_portable_kernel();
         }
-        let records = Vec::new();
-        Ok(Self { codec, records })
+        Ok(Self { codec })
     }
 
     pub fn start_batch(&self) -> SliceRounder<'_> {
@@ -36,9 +33,9 @@ impl CodedState {
         }
     }
 
-    /// Appends `records` to `state`, which `self.records` describe.
+    /// Appends `records` to `state`.
     pub fn import_slices(
-        &mut self,
+        &self,
         records: &[Bytes],
         state: &mut State,
         instruction_set: InstructionSet,
@@ -52,10 +49,7 @@ impl CodedState {
                     writers[index].write_layer(layer, channels);
                 })
             });
-        result.map_err(|error: MalformedRecord| error.to_string())?;
-        // Without a copy, a record would keep the buffer of a whole block alive.
-        (self.records).extend(records.iter().map(|record| Bytes::copy_from_slice(record)));
-        Ok(())
+        result.map_err(|error: MalformedRecord| error.to_string())
     }
 }
 

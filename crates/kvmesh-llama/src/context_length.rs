@@ -16,9 +16,20 @@ const BUFFER_BYTES: u64 = 330_000_000;
 const MIN_BUFFER_BYTES: u64 = 100_000_000;
 /// For the operating system and the page cache.
 const FREE_MEMORY_SHARE: f64 = 0.25;
-pub const MAX_SMALL_MEMORY_BYTES: u64 = 600_000_000;
-/// Holds a whole context of coded state.
-const SMALL_MEMORY_FETCHED_BYTES: usize = 12 << 20;
+const MAX_SMALL_MEMORY_BYTES: u64 = 600_000_000;
+/// What such a box can spare for each of its three buffers, beside the system.
+const SMALL_BUFFER_BYTES: usize = 12 << 20;
+const UNSAVED_BYTES: usize = 32 << 20;
+const SHORT_CONTEXT_SNAPSHOT_BYTES: usize = 60 << 20;
+/// A box with a longer context has more memory.
+const LONG_CONTEXT_SNAPSHOT_BYTES: usize = 90 << 20;
+
+/// The limits of the state that a box holds beside its context's.
+pub struct BufferLimits {
+    pub fetched_bytes: usize,
+    pub unsaved_bytes: usize,
+    pub snapshot_bytes: usize,
+}
 
 pub fn select_context_tokens(
     weight_bytes: u64,
@@ -54,10 +65,30 @@ pub fn check_memory(
     }
 }
 
-pub fn select_max_fetched_bytes(memory_bytes: u64) -> usize {
-    match memory_bytes {
-        ..=MAX_SMALL_MEMORY_BYTES => SMALL_MEMORY_FETCHED_BYTES,
-        _ => (memory_bytes / 16) as usize,
+/// `model_bytes` covers the weights and the state of `context_tokens`.
+pub fn select_buffer_limits(
+    model_bytes: u64,
+    context_tokens: usize,
+    memory_bytes: u64,
+) -> BufferLimits {
+    if memory_bytes > MAX_SMALL_MEMORY_BYTES {
+        return BufferLimits {
+            fetched_bytes: (memory_bytes / 16) as usize,
+            unsaved_bytes: UNSAVED_BYTES,
+            snapshot_bytes: match context_tokens {
+                ..=MIN_DEFAULT_CONTEXT_TOKENS => SHORT_CONTEXT_SNAPSHOT_BYTES,
+                _ => LONG_CONTEXT_SNAPSHOT_BYTES,
+            },
+        };
+    }
+    let size_bytes = match model_bytes > memory_bytes / 2 {
+        true => SMALL_BUFFER_BYTES / 2,
+        false => SMALL_BUFFER_BYTES,
+    };
+    BufferLimits {
+        fetched_bytes: size_bytes,
+        unsaved_bytes: size_bytes,
+        snapshot_bytes: size_bytes,
     }
 }
 
@@ -114,6 +145,22 @@ mod tests {
             let actual = select_context_tokens(weight_bytes, token_bytes, memory_mib << 20);
             assert_eq!(actual, expected, "{weight_bytes} bytes in {memory_mib} MiB");
         }
+    }
+
+    #[test]
+    fn small_box_halves_its_buffers_beside_a_large_model() {
+        let select_mib = |model_bytes, memory_bytes| {
+            let limits = select_buffer_limits(model_bytes, 4096, memory_bytes);
+            [
+                limits.fetched_bytes,
+                limits.unsaved_bytes,
+                limits.snapshot_bytes,
+            ]
+            .map(|bytes| bytes >> 20)
+        };
+        assert_eq!(select_mib(195_000_000, 427_000_000), [12; 3]);
+        assert_eq!(select_mib(305_000_000, 512 << 20), [6; 3]);
+        assert_eq!(select_mib(305_000_000, 1 << 30), [64, 32, 60]);
     }
 
     #[test]

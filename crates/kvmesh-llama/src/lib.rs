@@ -36,10 +36,10 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_engine::{EngineError, Model, ModelInfo, StateReuse};
 use serde::{Deserialize, Serialize};
 
-pub use crate::context_length::{MIN_DEFAULT_CONTEXT_TOKENS, has_small_memory};
-use crate::context_length::{
-    check_memory, read_memory_limit_bytes, select_context_tokens, select_max_fetched_bytes,
+pub use crate::context_length::{
+    MIN_DEFAULT_CONTEXT_TOKENS, has_small_memory, select_buffer_limits,
 };
+use crate::context_length::{check_memory, read_memory_limit_bytes, select_context_tokens};
 pub use crate::draft::JsonPredictor;
 use crate::ffi::Weights;
 use crate::model_files::hash_model_files;
@@ -47,7 +47,6 @@ pub use crate::model_files::{count_model_bytes, list_model_files};
 use crate::probe::ProbeReport;
 use crate::sequence::{ALIGNED_BATCH_TOKENS, ExactSequence, FallbackSequence};
 use crate::session::LlamaSession;
-pub use crate::session::SMALL_MEMORY_SNAPSHOT_BYTES;
 use crate::tokenizer::LlamaTokenizer;
 
 /// Changes whenever this crate would compute other tokens or state for the same file.
@@ -138,8 +137,9 @@ pub enum LoadError {
 
 /// Loads a model and checks where its state can be reused. Blocks for a few seconds.
 pub fn load_model(config: &LlamaConfig) -> Result<Model, LoadError> {
+    ffi::configure_allocator();
     let (info, tokenizer, session) = load_session(config)?;
-    ffi::limit_retained_memory();
+    ffi::release_free_memory();
     if let Some(reason) = &info.uncoded_state_reason {
         tracing::info!("state is not coded: {reason}");
     }
@@ -239,6 +239,9 @@ fn load_session(
         .update(report.digest.as_bytes());
     let metadata = weights.read_metadata();
 
+    let token_bytes = session.sequence().count_cache_bytes_per_token();
+    let model_bytes = weights.count_bytes() + (context_tokens * token_bytes) as u64;
+    let limits = select_buffer_limits(model_bytes, context_tokens, read_memory_limit_bytes());
     let info = ModelInfo {
         has_custom_name: false,
         name: path
@@ -251,13 +254,13 @@ fn load_session(
         context_tokens,
         max_snapshot_tokens: match report.state_reuse {
             StateReuse::Unsupported { .. } => 0,
-            _ => session.count_max_snapshot_tokens(read_memory_limit_bytes()),
+            _ => limits.snapshot_bytes / token_bytes,
         },
-        max_fetched_bytes: select_max_fetched_bytes(read_memory_limit_bytes()),
-        has_small_memory: has_small_memory(),
+        max_fetched_bytes: limits.fetched_bytes,
+        max_unsaved_bytes: limits.unsaved_bytes,
         state_reuse: report.state_reuse,
         state_bytes_per_token: session.sequence().count_state_bytes_per_token(),
-        uncoded_state_bytes_per_token: session.sequence().count_cache_bytes_per_token(),
+        uncoded_state_bytes_per_token: token_bytes,
         uncoded_state_reason,
         padding_bytes_per_token: 0,
         prefill_step_tokens: ALIGNED_BATCH_TOKENS,

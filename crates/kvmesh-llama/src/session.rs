@@ -14,7 +14,6 @@ use kvmesh_engine::EngineError::{self, Internal};
 use kvmesh_engine::{GeneratedToken, Sampling};
 use tokio_util::sync::CancellationToken;
 
-pub use self::snapshot::SMALL_MEMORY_SNAPSHOT_BYTES;
 use crate::draft::Drafter;
 use crate::ffi::Weights;
 use crate::sampler::Sampler;

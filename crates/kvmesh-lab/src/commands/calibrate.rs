@@ -17,8 +17,7 @@ use kvmesh_core::key::{BLOCK_TOKENS, BlockId, BlockKey, Scope};
 use kvmesh_engine::stand_in::CALIBRATED_PREFILL_TOKENS_PER_S;
 use kvmesh_engine::{EngineProfile, Model, StateReuse};
 use kvmesh_llama::{
-    Kernels, LlamaConfig, MIN_DEFAULT_CONTEXT_TOKENS, SMALL_MEMORY_SNAPSHOT_BYTES, StateFormat,
-    load_model,
+    Kernels, LlamaConfig, MIN_DEFAULT_CONTEXT_TOKENS, StateFormat, load_model, select_buffer_limits,
 };
 use tokio_util::sync::CancellationToken;
 
@@ -77,6 +76,9 @@ pub async fn calibrate_engine(options: CalibrateOptions) -> Result<ExitCode> {
         kernels: Kernels::Baseline,
     };
     let mut subject = load_model(&config)?;
+    let weight_bytes = (kvmesh_llama::list_model_files(&config.model_path).iter())
+        .map(|path| Ok(path.metadata()?.len()))
+        .sum::<Result<u64>>()?;
     if let StateReuse::Unsupported { reason } = &subject.info.state_reuse {
         bail!("the model's state cannot be reused: {reason}");
     }
@@ -122,6 +124,8 @@ pub async fn calibrate_engine(options: CalibrateOptions) -> Result<ExitCode> {
     let snapshot_share = compute_share(|cost| cost.snapshot_s);
     let scale_share = |share: f64| round_decimal(share / CALIBRATED_PREFILL_TOKENS_PER_S, 6);
     let (info, token_count) = (&subject.info, block_count * BLOCK_TOKENS);
+    let state_bytes = (info.context_tokens * info.uncoded_state_bytes_per_token) as u64;
+    let limits = select_buffer_limits(weight_bytes + state_bytes, info.context_tokens, 512 << 20);
     let profile = EngineProfile {
         state_bytes_per_token: rounds[0].0.state_bytes.div_ceil(token_count),
         prefill_tokens_per_s: round_decimal(CALIBRATED_PREFILL_TOKENS_PER_S / prefill_share, 2),
@@ -129,7 +133,7 @@ pub async fn calibrate_engine(options: CalibrateOptions) -> Result<ExitCode> {
         import_s_per_token: scale_share(import_share),
         export_s_per_token: scale_share(export_share),
         snapshot_s_per_token: Some(scale_share(snapshot_share)),
-        max_snapshot_tokens: SMALL_MEMORY_SNAPSHOT_BYTES / info.uncoded_state_bytes_per_token,
+        max_snapshot_tokens: limits.snapshot_bytes / info.uncoded_state_bytes_per_token,
         flash_read_bytes_per_s: Some(FLASH_READ_BYTES_PER_S),
         reuses_generated_state: info.state_reuse.includes_answers(),
         reuses_whole_slices: info.state_reuse == StateReuse::WholeSlices,

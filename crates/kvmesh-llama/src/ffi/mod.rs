@@ -11,7 +11,7 @@ use std::sync::OnceLock;
 
 use llama_cpp_sys_2 as sys;
 
-pub use allocator::limit_retained_memory;
+pub use allocator::{configure_allocator, release_free_memory};
 pub use context::{Context, DecodeOutcome, SCRATCH_SEQUENCE};
 pub use tensors::read_split_count;
 pub use weights::{SpecialToken, Weights};

@@ -26,8 +26,11 @@ pub struct ExactSequence {
     evaluator: Evaluator,
     state: State,
     coded_state: Option<CodedState>,
-    /// One row for each of the state's last tokens.
-    logits: Vec<f32>,
+    /// The exported form of each coded slice, which `state` cannot give back. Exported blocks share
+    /// this memory. Empty unless the state is coded.
+    coded_slices: Vec<Bytes>,
+    /// `evaluator` has the logits of this many of the state's last tokens.
+    logit_row_count: usize,
     /// The length that the last truncation could not keep, because it was inside an old slice.
     missed_length: Option<usize>,
     /// A prefix of `state` with such a length. The next prompt is likely to diverge there too.
@@ -50,7 +53,8 @@ impl ExactSequence {
             missed_length: None,
             model,
             instruction_set,
-            logits: Vec::new(),
+            coded_slices: Vec::new(),
+            logit_row_count: 0,
         })
     }
 
@@ -62,7 +66,7 @@ impl ExactSequence {
         interrupt: &CancellationToken,
     ) -> Result<(), EngineError> {
         while self.state.len() < tokens.len() && !interrupt.is_cancelled() {
-            self.logits.clear();
+            self.logit_row_count = 0;
             let start = self.state.len();
             let slice_start = start - start % SLICE_TOKENS;
             let missed_length = self.missed_length.take().filter(|&length| length > start);
@@ -86,24 +90,22 @@ impl ExactSequence {
                 rounder.as_mut().map(|hook| hook as &mut dyn LayerHook),
                 &|| interrupt.is_cancelled(),
             ) {
-                Ok(logits) => self.logits.extend_from_slice(logits),
+                Ok(_) => self.logit_row_count = output_count,
                 Err(EvaluateError::Interrupted) => break,
                 Err(error) => return Err(Internal(format!("tokens {start}..{end}: {error}"))),
             }
             let records = rounder.map(|rounder| rounder.encode_records(self.evaluator.pool()));
-            self.append_records(records.unwrap_or_default());
+            for record in records.unwrap_or_default() {
+                let position = self.coded_slices.len() * SLICE_TOKENS;
+                let slice = create_slice(position..position + SLICE_TOKENS, &record);
+                self.coded_slices.push(slice.bytes);
+            }
             if let Some(length) = missed_length {
                 self.checkpoint = self.state.clone();
                 self.checkpoint.truncate(length);
             }
         }
         Ok(())
-    }
-
-    fn append_records(&mut self, records: Vec<Bytes>) {
-        if let Some(coded_state) = &mut self.coded_state {
-            coded_state.records.extend(records);
-        }
     }
 }
 
@@ -125,27 +127,24 @@ impl Sequence for ExactSequence {
     }
 
     fn get_logits(&mut self, position: usize) -> Option<&[f32]> {
-        let mut rows = self.logits.chunks(self.model.vocabulary_size());
+        let rows = self.evaluator.logits().chunks(self.model.vocabulary_size());
+        let mut rows = rows.take(self.logit_row_count);
         rows.nth_back(self.state.len().checked_sub(position + 1)?)
     }
 
     fn truncate(&mut self, token_count: usize) -> Result<(), EngineError> {
-        self.logits.clear();
+        self.logit_row_count = 0;
         let token_count = token_count.min(self.state.len());
         if self.checkpoint.truncate(token_count) > self.state.truncate(token_count) {
             self.state = self.checkpoint.clone();
         }
         self.missed_length = Some(token_count).filter(|&length| length > self.state.len());
-        if let Some(coded_state) = &mut self.coded_state {
-            coded_state
-                .records
-                .truncate(self.state.len() / SLICE_TOKENS);
-        }
+        self.coded_slices.truncate(self.state.len() / SLICE_TOKENS);
         Ok(())
     }
 
     fn import(&mut self, slices: &[Slice]) -> Result<(), EngineError> {
-        self.logits.clear();
+        self.logit_row_count = 0;
         let start = self.state.len();
         let strip_header = |(index, slice): (usize, &Slice)| {
             let range = start + index * SLICE_TOKENS..start + (index + 1) * SLICE_TOKENS;
@@ -155,7 +154,7 @@ impl Sequence for ExactSequence {
         };
         let payloads: Vec<_> =
             (slices.iter().enumerate().map(strip_header)).collect::<Result<_, EngineError>>()?;
-        let result = match &mut self.coded_state {
+        let result = match &self.coded_state {
             Some(coded_state) => coded_state.import_slices(
                 &payloads,
                 &mut self.state,
@@ -166,41 +165,52 @@ impl Sequence for ExactSequence {
                 .try_for_each(|payload| self.state.import_slice(payload))
                 .map_err(|error| error.to_string()),
         };
-        result.or_else(|error| {
+        if let Err(error) = result {
             self.truncate(start)?;
-            Err(Internal(format!(
+            return Err(Internal(format!(
                 "slices from position {start} on: {error}"
-            )))
-        })
+            )));
+        }
+        if self.coded_state.is_some() {
+            // Without a copy, a slice would keep the buffer of a whole block alive.
+            let copies = slices
+                .iter()
+                .map(|slice| Bytes::copy_from_slice(&slice.bytes));
+            self.coded_slices.extend(copies);
+        }
+        Ok(())
     }
 
     fn export(&mut self, range: Range<usize>) -> Result<Bytes, EngineError> {
         let index = get_slice_index(&range)?;
-        let slice = match &self.coded_state {
-            Some(coded_state) => create_slice(range, &coded_state.records[index]),
-            None => create_slice(range, &self.state.export_slice(index)),
-        };
-        Ok(slice.bytes)
+        Ok(match self.coded_state {
+            Some(_) => self.coded_slices[index].clone(),
+            None => create_slice(range, &self.state.export_slice(index)).bytes,
+        })
     }
 
     /// Omits an incomplete slice, because computing it again takes little time.
     fn copy_cells(&mut self, range: Range<usize>) -> Result<Cells, EngineError> {
         get_slice_index(&(range.start..range.start + SLICE_TOKENS))?;
         let indexes = range.start / SLICE_TOKENS..range.end / SLICE_TOKENS;
-        let records = (self.coded_state.as_ref()).map(|state| &state.records[indexes.clone()]);
+        let coded_slices = self.coded_slices.get(indexes.clone());
         Ok(Cells::Exact {
-            records: records.unwrap_or_default().into(),
+            coded_slices: coded_slices.unwrap_or_default().into(),
             slices: self.state.share_slices(indexes),
         })
     }
 
     fn append_cells(&mut self, cells: &Cells) -> Result<(), EngineError> {
-        let Cells::Exact { slices, records } = cells else {
+        let Cells::Exact {
+            slices,
+            coded_slices,
+        } = cells
+        else {
             return Err(Internal("the cells belong to another backend".into()));
         };
-        self.logits.clear();
+        self.logit_row_count = 0;
         self.state.append_shared(slices);
-        self.append_records(records.clone());
+        self.coded_slices.extend_from_slice(coded_slices);
         Ok(())
     }
 

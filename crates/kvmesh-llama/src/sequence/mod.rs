@@ -23,7 +23,7 @@ pub enum Cells {
     Exact {
         slices: SharedSlices,
         /// Empty unless the state is coded.
-        records: Vec<Bytes>,
+        coded_slices: Vec<Bytes>,
     },
     Fallback {
         serialized: Vec<u8>,

@@ -8,17 +8,9 @@ use kvmesh_engine::EngineError::{self, Internal};
 use kvmesh_engine::{Snapshot, StateCopy};
 
 use super::LlamaSession;
-use crate::MIN_DEFAULT_CONTEXT_TOKENS;
-use crate::context_length::MAX_SMALL_MEMORY_BYTES;
 use crate::draft::Drafter;
 use crate::sampler::Sampler;
 use crate::sequence::Cells;
-
-/// What a box with 512 MB can spare beside the system and its other buffers. See `journal/memory.md`.
-pub const SMALL_MEMORY_SNAPSHOT_BYTES: usize = 12 << 20;
-const SHORT_CONTEXT_SNAPSHOT_BYTES: usize = 60 << 20;
-/// A box with a longer context has more memory.
-const LONG_CONTEXT_SNAPSHOT_BYTES: usize = 90 << 20;
 
 struct Chunk {
     tokens: Vec<Token>,
@@ -34,15 +26,6 @@ struct SessionSnapshot {
 }
 
 impl LlamaSession {
-    pub fn count_max_snapshot_tokens(&self, memory_bytes: u64) -> usize {
-        let max_bytes = match self.capacity_tokens {
-            _ if memory_bytes <= MAX_SMALL_MEMORY_BYTES => SMALL_MEMORY_SNAPSHOT_BYTES,
-            ..=MIN_DEFAULT_CONTEXT_TOKENS => SHORT_CONTEXT_SNAPSHOT_BYTES,
-            _ => LONG_CONTEXT_SNAPSHOT_BYTES,
-        };
-        (max_bytes.checked_div(self.sequence.count_cache_bytes_per_token())).unwrap_or(0)
-    }
-
     pub fn copy_state(&mut self, range: Range<usize>) -> Result<StateCopy, EngineError> {
         self.check_reusable_range(&range)?;
         Ok(StateCopy::new(range.clone(), self.copy_chunk(range)?))

@@ -6,10 +6,6 @@ use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash, Scope};
 use kvmesh_engine::ModelInfo;
 
-const MEMORY_TIER_BYTES: usize = 32 << 20;
-/// What a box with 512 MB can spare beside the system. It holds a whole context of coded state.
-const SMALL_MEMORY_TIER_BYTES: usize = 12 << 20;
-
 pub struct MemoryTier {
     /// Oldest first.
     blocks: VecDeque<VerifiedBlock>,
@@ -27,10 +23,7 @@ impl MemoryTier {
             staged_keys: BTreeSet::new(),
             is_group_full: false,
             padding_bytes_per_token: model_info.padding_bytes_per_token,
-            capacity_bytes: match model_info.has_small_memory {
-                true => SMALL_MEMORY_TIER_BYTES,
-                false => MEMORY_TIER_BYTES,
-            },
+            capacity_bytes: model_info.max_unsaved_bytes,
         }
     }
 
