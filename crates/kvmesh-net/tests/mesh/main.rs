@@ -142,6 +142,24 @@ fn loaded_record_whose_sync_failed_is_written_again_without_duplicates() {
 }
 
 #[test]
+fn revocation_is_confirmed_only_once_its_peers_have_it_on_flash() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(4), 4).await;
+        sleep_seconds(60).await;
+        let revocation = cluster.operator.sign_revocation(cluster.get_id(3)).unwrap();
+        for (write_error_share, is_confirmed) in [(1.0, false), (0.0, true)] {
+            cluster.network.get_disk(2).set_faults(DiskFaults {
+                write_error_share,
+                ..DiskFaults::default()
+            });
+            sleep_seconds(60).await;
+            let result = cluster.meshes[0].submit_change(&revocation.encoded).await;
+            assert_eq!(result.is_ok(), is_confirmed, "{result:?}");
+        }
+    });
+}
+
+#[test]
 fn failing_saves_leave_at_most_one_file() {
     run_simulation(async {
         let cluster = Cluster::start(LinkConfig::flat(4), 4).await;
