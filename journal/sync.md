@@ -82,6 +82,7 @@ Simulator, one run each unless stated:
 | The same after the partition changes, sides of 40, 21 and 5 | 2.1, 2.4, 2.1 s | 0.2, 6.8, 21.7 s |
 | A revocation whose push is lost, behind a minute of downloads, three seeds | 3.7 to 5.5 s | 0.3 to 0.6 s |
 | A revocation on random sides of 2 to 300 among 600 boxes, worst of 35 trials | 33 s, on an earlier build | 37 s |
+| Three saved cases of 600 boxes with slow links, lossy joins and closures | Not repeated | No violation |
 | A closure among 100 boxes | 1,207 packets | 972 |
 | 100 boxes join at once | 22 s, 14,423 packets | 28 s, 13,574 |
 
