@@ -62,40 +62,40 @@ pub(crate) fn read_calibration(model_path: &Path) -> Result<Option<Bytes>, LoadE
     }
 }
 
-/// Returns the codec and the digest of its calibration, which is `file_content` or a built-in one.
+/// Returns the codec and the digest of its calibration. That is `file_content` if it is usable, and
+/// otherwise a built-in one.
 pub(crate) fn load_codec(
     model_path: &Path,
     model_digest: &blake3::Hash,
     file_content: Option<Bytes>,
 ) -> Result<(Codec, blake3::Hash), String> {
-    let describe_file =
-        |problem: &str| format!("{} {problem}", get_calibration_path(model_path).display());
+    let path = get_calibration_path(model_path);
     let is_for_model =
         |content: &Bytes| read_model_digest(content).is_ok_and(|digest| *model_digest == digest);
-    let is_mismatch = file_content
-        .as_ref()
-        .is_some_and(|content| !is_for_model(content));
-    let find_built_in = || {
-        BUILT_IN_CALIBRATIONS.iter().find_map(|built_in| {
-            let content = Bytes::from_static(built_in.content);
-            let is_variant = built_in
-                .variant_digests
-                .contains(&model_digest.to_hex().as_str());
-            (is_variant || is_for_model(&content)).then_some(content)
-        })
-    };
-    let content =
-        (file_content.or_else(find_built_in)).ok_or_else(|| describe_file("does not exist"))?;
-    let codec =
-        Codec::parse(&content).map_err(|error| describe_file(&format!("is invalid: {error}")))?;
-    if is_mismatch {
-        return Err(describe_file("belongs to another model file"));
+    let mut problem = "does not exist".to_owned();
+    if let Some(content) = file_content {
+        problem = match Codec::parse(&content) {
+            Ok(codec) if is_for_model(&content) => {
+                if codec.is_outdated() {
+                    tracing::info!(
+                        "`kvmesh model calibrate` would make restoring state about three times as fast"
+                    );
+                }
+                return Ok((codec, blake3::hash(&content)));
+            }
+            Ok(_) => "belongs to another model file".into(),
+            Err(error) => format!("is invalid: {error}"),
+        };
+        tracing::warn!("ignoring {}, which {problem}", path.display());
     }
-    if codec.is_outdated() {
-        tracing::info!(
-            "a calibration from `kvmesh model calibrate` would restore state about three times as fast"
-        );
-    }
+    let content = BUILT_IN_CALIBRATIONS.iter().find_map(|built_in| {
+        let content = Bytes::from_static(built_in.content);
+        let is_variant = (built_in.variant_digests).contains(&model_digest.to_hex().as_str());
+        (is_variant || is_for_model(&content)).then_some(content)
+    });
+    let content = content.ok_or_else(|| format!("{} {problem}", path.display()))?;
+    let codec = Codec::parse(&content)
+        .map_err(|error| format!("the built-in calibration is invalid: {error}"))?;
     Ok((codec, blake3::hash(&content)))
 }
 
@@ -169,4 +169,20 @@ fn only_a_missing_calibration_file_counts_as_absent() {
     assert_eq!(read_calibration(&model_path).unwrap(), None);
     std::fs::create_dir(model_path.with_added_extension("calibration")).unwrap();
     assert!(read_calibration(&model_path).is_err());
+}
+
+#[test]
+fn unusable_file_gives_way_to_the_built_in_calibration() {
+    let [content, other_content] =
+        [0, 1].map(|index| Bytes::from_static(BUILT_IN_CALIBRATIONS[index].content));
+    let model_digest = read_model_digest(&content).unwrap().into();
+    for file_content in [
+        Bytes::new(),
+        content.slice(..content.len() - 100),
+        other_content,
+    ] {
+        let (_, digest) =
+            load_codec(Path::new("model.gguf"), &model_digest, Some(file_content)).unwrap();
+        assert_eq!(digest, blake3::hash(&content));
+    }
 }
