@@ -97,6 +97,7 @@ impl RecordFollower {
                     if !names.is_empty() {
                         self.pinner.queue_published_jobs(false);
                         self.saver.unstage_superseded_copies();
+                        self.replicator.record_edits(&names);
                         self.certifier.clear_attested_versions();
                         self.attest_publications(&names);
                         self.certifier.handle_signer_change();

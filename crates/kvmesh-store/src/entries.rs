@@ -166,6 +166,9 @@ impl StoreState {
         // A concurrent removal also fails the read, and is no damage.
         if let Some(deletion) = self.remove_entry(entry) {
             tracing::warn!(key = ?entry.block.id.key, %error, "removing an unreadable block");
+            if entry.block.id.scope == Scope::Shared {
+                self.damage.send_replace(());
+            }
             // The deletion queues behind the operations that a prompt defers.
             if priority != ReadPriority::Prompt {
                 deletion.await;

@@ -10,7 +10,7 @@ use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::key::{BlockId, BlockKey, Scope};
 use kvmesh_platform::{Disk, LockMap, Platform, READ_TIMEOUT, ReadPriority};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, OnceCell, OwnedMutexGuard, oneshot};
+use tokio::sync::{Notify, OnceCell, OwnedMutexGuard, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::StoreConfig;
@@ -45,6 +45,8 @@ pub(crate) struct StoreState {
     /// That of `config`, or less on a small or full disk.
     pub budget_bytes: AtomicU64,
     pub budget_exceeded: Notify,
+    /// Changes when a read finds a shared block damaged.
+    pub damage: watch::Sender<()>,
     pub index: Mutex<Index>,
     /// Serialize the changes to one key's file. Reads take no lock: they verify what they get.
     file_locks: LockMap<BlockKey>,
@@ -70,6 +72,7 @@ impl StoreState {
             platform: platform.clone(),
             budget_bytes: config.budget_bytes.into(),
             budget_exceeded: Notify::new(),
+            damage: watch::Sender::default(),
             config,
             index: Mutex::default(),
             file_locks: Default::default(),

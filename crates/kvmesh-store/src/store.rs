@@ -256,6 +256,11 @@ impl Store {
         self.0.index.lock().subscribe()
     }
 
+    /// Changes whenever a read has removed a damaged shared block.
+    pub fn subscribe_to_damage(&self) -> tokio::sync::watch::Receiver<()> {
+        self.0.damage.subscribe()
+    }
+
     /// Verifies the shared blocks among `keys` before the others that `open` found, in this order.
     /// Postponed blocks stay behind the rest.
     pub fn prioritize_verification(&self, keys: &[BlockKey]) {

@@ -160,6 +160,11 @@ impl Mesh {
         self.inner.broadcaster.get_upstream_peer()
     }
 
+    /// Whether the last five minutes' batches took under a quarter of their budget.
+    pub fn are_advertisements_rare(&self) -> bool {
+        self.inner.broadcaster.are_advertisements_rare()
+    }
+
     /// Whether the mesh is too small for batches, and so has no tree.
     pub fn floods_advertisements(&self) -> bool {
         self.inner.broadcaster.floods_advertisements()

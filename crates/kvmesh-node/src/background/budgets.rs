@@ -131,6 +131,12 @@ impl BackgroundBudgets {
             && spending.writes.sum_amounts(now_s) + size_bytes < MAX_DAILY_REPLICA_BYTES
     }
 
+    /// What the daily budget leaves for copies.
+    pub fn count_replica_bytes(&self) -> f64 {
+        let written_bytes = (self.spending.lock().writes).sum_amounts(self.env.get_uptime_s());
+        (MAX_DAILY_REPLICA_BYTES - written_bytes).max(0.0)
+    }
+
     pub fn count_writable_bytes(&self) -> u64 {
         let written_bytes = (self.spending.lock().writes).sum_amounts(self.env.get_uptime_s());
         (MAX_DAILY_WRITE_BYTES - written_bytes) as u64

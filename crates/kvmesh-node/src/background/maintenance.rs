@@ -10,6 +10,7 @@ use kvmesh_store::Store;
 use rand::RngExt;
 
 use crate::background::budgets::{BackgroundBudgets, Spending};
+use crate::background::scrubber::scrub_blocks;
 use crate::cache::BlockCache;
 use crate::cache::usage::UsageTable;
 use crate::demand::advertiser::Advertiser;
@@ -129,6 +130,9 @@ impl Maintenance {
         self.env
             .platform
             .spawn(self.clone().supervise_verification());
+        if self.env.policy.replicates {
+            (self.env.platform).spawn(scrub_blocks(self.env.clone(), self.evictor.clone()));
+        }
         let (templates, disk) = (self.templates.clone(), self.env.platform.disk.clone());
         (self.env.platform).spawn(async move { templates.library().run_storage(&*disk).await });
         self.pinner.queue_published_jobs(false);

@@ -3,4 +3,5 @@
 pub mod budgets;
 pub mod maintenance;
 pub mod runner;
+mod scrubber;
 pub mod task_set;

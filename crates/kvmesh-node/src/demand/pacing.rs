@@ -174,7 +174,9 @@ impl Pacer {
 
     pub fn charge_delta(&self) {
         *self.delta_time.lock() = Some(Instant::now());
-        self.charge_cost(self.get_delta_interval());
+        let interval = self.get_delta_interval();
+        let max_debt = interval.mul_f64(MAX_WAIT_INTERVALS + 1.0);
+        self.charge_cost(interval.min(max_debt.saturating_sub(self.get_debt())));
     }
 
     /// The time until this box has earned what it has spent.

@@ -176,9 +176,12 @@ impl TextExchange {
             let summaries = peers.summaries.rank_summaries(&neighbor_rates);
             (advertisement.key_hashes.last()).and_then(|hash| summaries.find_first_holder(*hash))
         };
-        // If few boxes need the text, relays save airtime but add packets, which a small mesh lacks.
+        // If few boxes need the text, relays save airtime but add packets, which a small mesh lacks
+        // while many templates are new.
         let is_flash_scarce = self.advertisements.is_flash_scarce();
-        let needs_relays = !is_flash_scarce || self.env.count_members() > MAX_SHARING_MEMBER_COUNT;
+        let needs_relays = !is_flash_scarce
+            || self.env.count_members() > MAX_SHARING_MEMBER_COUNT
+            || peers.mesh.are_advertisements_rare();
         let upstream_peer =
             (self.select_upstream_peer(advertiser)).filter(|_| uses_upstream && needs_relays);
         let mut sources = Vec::from_iter(holder.map(|(id, _)| id));

@@ -16,11 +16,11 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::eviction::Evictor;
 use super::pinning::Pinner;
-use super::saver::Saver;
+use super::saver::{CopyMode, Saver};
 use super::valuation::{CopyGain, Valuation, Valuator};
 use crate::background::budgets::BackgroundBudgets;
 use crate::cache::BlockCache;
@@ -53,12 +53,22 @@ const MAX_REVIEWED_TEMPLATE_COUNT: usize = 256;
 const MIN_REVIEW_INTERVAL: Duration = Duration::from_secs(10);
 /// Limits the backoff of a copy that prompts interrupt to 630 s. Repeating it sends no packet.
 const MAX_INTERRUPTION_COUNT: u32 = 3;
+/// Of the missing tokens. With a smaller shortfall, the most used templates still go to every box first.
+const MIN_AFFORDABLE_SHARE: f64 = 0.5;
+/// A box catches up if it lacks this share of all tokens, in templates that most neighbors hold.
+const LAGGING_TOKEN_SHARE: f64 = 0.25;
+const LAGGING_HOLDER_SHARE: f64 = 2.0 / 3.0;
+/// Lets a verification find more of the damaged blocks first.
+const DAMAGE_REVIEW_DELAY: Duration = Duration::from_secs(5);
+/// An edit predicts another within the period of the write budget, which voids the same copies again.
+const EDIT_PERIOD: Duration = Duration::from_secs(86_400);
+/// Of the remaining write budget, for the copies on an edited text, unless it covers them twice.
+const EDIT_BUDGET_SHARE: f64 = 0.2;
 /// Later attempts bypass the upstream peer, which may be withholding the text.
 const MAX_UPSTREAM_ATTEMPT_COUNT: u32 = 2;
 
 struct Candidate {
     due_time: Instant,
-    token_count: usize,
     priority: f64,
     /// The copy goes first.
     is_elected: bool,
@@ -100,6 +110,9 @@ pub struct Replicator {
     changed_versions: Mutex<BTreeSet<TemplateVersion>>,
     #[new(default)]
     advertisement_arrived: Notify,
+    /// When each published text, by its anchor, replaced an earlier one.
+    #[new(default)]
+    edit_times: Mutex<BTreeMap<KeyHash, Instant>>,
 }
 
 struct Planner {
@@ -109,6 +122,8 @@ struct Planner {
     attempt_counts: BTreeMap<TemplateVersion, u32>,
     /// The value per token that a copy needs, as of the last review.
     price: f64,
+    /// The same for the write budget, if the copy's base was edited recently.
+    edit_price: f64,
     review_time: Instant,
     /// What the last review depended on.
     reviewed_state: Option<(u64, u64, usize, u8)>,
@@ -140,6 +155,41 @@ impl Replicator {
         }
         self.changed_versions.lock().insert(version);
         self.advertisement_arrived.notify_one();
+    }
+
+    /// Call this when the published templates `names` have changed.
+    pub fn record_edits(&self, names: &BTreeSet<String>) {
+        let mut texts = self.templates.get_published_texts();
+        texts.retain(|text| text.version > 1 && !text.is_staged && names.contains(&text.name));
+        let mut edit_times = self.edit_times.lock();
+        edit_times.retain(|_, time| time.elapsed() < EDIT_PERIOD);
+        edit_times.extend(texts.iter().map(|text| (text.get_anchor(), Instant::now())));
+    }
+
+    fn has_edited_base(&self, template: &Advertisement) -> bool {
+        let edit_time = (template.base).and_then(|base| self.edit_times.lock().get(&base).copied());
+        template.is_marked() && edit_time.is_some_and(|time| time.elapsed() < EDIT_PERIOD)
+    }
+
+    /// The blocks of the templates on recently edited texts, and their bytes that the write budget
+    /// allows, if that is not all of them.
+    fn compute_edit_allowance(&self) -> Option<(BTreeSet<KeyHash>, f64)> {
+        (!self.edit_times.lock().is_empty()).then_some(())?;
+        let mut templates = self.advertisements.list_advertisements(|_| true);
+        templates.retain(|template| self.has_edited_base(template));
+        let (mut total_bytes, mut available_bytes) = (0.0, self.budgets.count_replica_bytes());
+        let mut key_hashes = BTreeSet::new();
+        for (key_hash, _, token_count) in
+            templates.iter().flat_map(|template| template.iter_blocks())
+        {
+            let size_bytes = (token_count * self.env.model_info.state_bytes_per_token) as f64;
+            if key_hashes.insert(key_hash) {
+                total_bytes += size_bytes;
+                available_bytes += size_bytes * f64::from(self.env.store.contains_hash(key_hash));
+            }
+        }
+        (available_bytes < 2.0 * total_bytes)
+            .then_some((key_hashes, EDIT_BUDGET_SHARE * available_bytes))
     }
 
     fn has_neighbor_copy(&self, template: &Advertisement) -> bool {
@@ -174,7 +224,10 @@ impl Replicator {
         let delay = self
             .pacer
             .draw_suppression_delay(Duration::from_secs_f64(stage_s));
-        if is_known && self.saver.are_copies_divided() && !self.has_neighbor_copy(template) {
+        if is_known
+            && self.saver.get_copy_mode() == CopyMode::Divided
+            && !self.has_neighbor_copy(template)
+        {
             return delay
                 + self
                     .pacer
@@ -211,9 +264,17 @@ impl Replicator {
             candidates: BTreeMap::new(),
             attempt_counts: BTreeMap::new(),
             price: 0.0,
+            edit_price: 0.0,
             reviewed_state: None,
         };
+        let mut damage = self.env.store.subscribe_to_damage();
         loop {
+            if damage.has_changed().unwrap_or(false) {
+                damage.mark_unchanged();
+                planner.reviewed_state = None;
+                planner.review_time =
+                    (planner.review_time).min(Instant::now() + DAMAGE_REVIEW_DELAY);
+            }
             if Instant::now() >= planner.review_time {
                 planner.review_all_templates();
             }
@@ -221,6 +282,7 @@ impl Replicator {
             // Several at once follow an edit, which has made stored blocks worthless.
             if versions.len() > 1 {
                 planner.update_price();
+                planner.update_copy_mode();
             }
             let templates: Vec<_> = versions
                 .iter()
@@ -232,8 +294,6 @@ impl Replicator {
                     .map(|(_, template)| template)
                     .collect(),
             );
-            let candidates = planner.candidates.values();
-            (self.saver).set_backlog(candidates.map(|candidate| candidate.token_count).sum());
             let credit_time = self.compute_credit_time();
             if let Some(version) = planner.take_best_candidate(credit_time) {
                 planner.copy_template(version).await;
@@ -244,7 +304,12 @@ impl Replicator {
                     .values()
                     .map(|candidate| candidate.get_start_time(credit_time));
                 let deadline = due_times.fold(planner.review_time, Instant::min);
-                let _ = timeout_at(deadline, self.advertisement_arrived.notified()).await;
+                tokio::select! {
+                    biased;
+                    () = self.advertisement_arrived.notified() => {}
+                    Ok(()) = damage.changed() => damage.mark_changed(),
+                    () = sleep_until(deadline) => {}
+                }
             }
         }
     }
@@ -277,6 +342,7 @@ impl Planner {
         }
         replicator.pinner.queue_published_jobs(false);
         self.update_price();
+        self.update_copy_mode();
         let templates = replicator.advertisements.list_advertisements(|_| true);
         if templates.len() > MAX_REVIEWED_TEMPLATE_COUNT {
             self.reviewed_state = None;
@@ -298,6 +364,44 @@ impl Planner {
                             .any(|key_hash| replicator.env.store.contains_hash(*key_hash))
                     })
         });
+    }
+
+    fn update_copy_mode(&self) {
+        let (replicator, env) = (&self.replicator, &self.replicator.env);
+        if replicator.advertisements.is_flash_scarce() {
+            return replicator.saver.set_copy_mode(CopyMode::Divided);
+        }
+        let min_holder_count = LAGGING_HOLDER_SHARE * env.list_neighbor_rates().len() as f64;
+        let staged_hashes = replicator.cache.lock_memory_tier().list_staged_hashes();
+        let (mut total_count, mut missing_count, mut lagging_count) = (0.0, 0.0, 0.0);
+        let templates = replicator.advertisements.list_advertisements(|_| true);
+        for (key_hash, token_count, _) in
+            templates.iter().flat_map(|template| template.iter_blocks())
+        {
+            total_count += token_count as f64;
+            if !staged_hashes.contains(&key_hash) && !env.store.contains_hash(key_hash) {
+                missing_count += token_count as f64;
+                let is_lagging = env.find_holders(key_hash).len() as f64 > min_holder_count;
+                lagging_count += token_count as f64 * f64::from(is_lagging);
+            }
+        }
+        let group_bytes = replicator.cache.lock_memory_tier().capacity_bytes() as f64;
+        let needed_count = MIN_AFFORDABLE_SHARE * missing_count;
+        let is_affordable = replicator.budgets.can_afford_copies(
+            needed_count / env.get_prefill_tokens_per_s(),
+            needed_count * env.model_info.state_bytes_per_token as f64,
+        );
+        let min_lagging_count =
+            (LAGGING_TOKEN_SHARE * total_count).max(env.convert_to_tokens(group_bytes));
+        replicator
+            .saver
+            .set_copy_mode(if lagging_count > min_lagging_count {
+                CopyMode::CatchingUp
+            } else if is_affordable && replicator.compute_edit_allowance().is_none() {
+                CopyMode::Complete
+            } else {
+                CopyMode::Divided
+            });
     }
 
     fn update_price(&mut self) {
@@ -325,6 +429,13 @@ impl Planner {
                     )
             }
         };
+        let allowance = replicator.compute_edit_allowance();
+        self.edit_price = allowance.map_or(0.0, |(key_hashes, allowed_bytes)| {
+            let mut blocks = replicator.evictor.rank_blocks(&staged_blocks);
+            blocks.retain(|block| key_hashes.contains(&block.id.key.to_key_hash()));
+            let held_bytes: u64 = blocks.iter().map(|block| block.size_bytes).sum();
+            COPY_FACTOR * compute_price(&blocks, held_bytes.saturating_sub(allowed_bytes as u64))
+        });
     }
 
     fn evaluate_copies(&self, templates: &[Arc<Advertisement>]) -> Vec<Option<CopyGain>> {
@@ -346,8 +457,12 @@ impl Planner {
                     && (staged_hashes.contains(key_hash)
                         || replicator.env.store.contains_hash(*key_hash))
             };
-            let min_gain = self.price * COPY_OVERHEAD_TOKENS;
-            let copy = valuation.evaluate_copy(template, self.price, min_gain, is_held);
+            let price = match replicator.has_edited_base(template) {
+                true => self.price.max(self.edit_price),
+                false => self.price,
+            };
+            let min_gain = price * COPY_OVERHEAD_TOKENS;
+            let copy = valuation.evaluate_copy(template, price, min_gain, is_held);
             (copy.gain > min_gain
                 && !replicator
                     .templates
@@ -360,7 +475,8 @@ impl Planner {
 
     fn review_templates(&mut self, templates: Vec<Arc<Advertisement>>) {
         let replicator = &self.replicator;
-        let is_divided = replicator.saver.are_copies_divided();
+        let mode = replicator.saver.get_copy_mode();
+        let is_divided = mode == CopyMode::Divided;
         for (template, copy) in templates.iter().zip(self.evaluate_copies(&templates)) {
             let previous = self.candidates.remove(&template.version);
             let Some(CopyGain { gain, token_count }) = copy else {
@@ -395,10 +511,13 @@ impl Planner {
             };
             let candidate = Candidate {
                 due_time: previous.map_or_else(draw_due_time, |previous| previous.due_time),
-                token_count,
                 priority,
                 is_elected,
-                is_paced: !is_elected && (is_divided || !has_text()),
+                is_paced: match mode {
+                    CopyMode::Complete => !has_text(),
+                    CopyMode::Divided => !is_elected,
+                    CopyMode::CatchingUp => false,
+                },
             };
             self.candidates.insert(template.version, candidate);
         }
@@ -495,7 +614,8 @@ impl Planner {
                 .rendezvous
                 .report_staged_copy(advertisement.clone());
         }
-        if advertisement.attestations.is_empty()
+        // After an edit, the advertiser may be the only box that has computed the template.
+        if (advertisement.attestations.is_empty() || advertiser == replicator.env.local_id())
             && replicator.templates.library().has_certificate(version)
         {
             replicator.certifier.start_certification(template, None);

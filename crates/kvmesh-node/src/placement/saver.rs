@@ -9,9 +9,8 @@ use std::time::Duration;
 use derive_new::new;
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::key::Scope;
-use parking_lot::Mutex;
 use rand::RngExt;
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::eviction::Evictor;
@@ -25,6 +24,17 @@ use crate::templates::TemplateRegistry;
 
 /// In delta intervals: 20 minutes with 600 boxes. A power cut loses the copies of that time.
 const MAX_GROUP_AGE_INTERVALS: f64 = 8.0;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum CopyMode {
+    /// Every box copies every template, the most used first.
+    #[default]
+    Complete,
+    /// Flash or the daily budgets do not allow that, so neighbors depend on each other's copies.
+    Divided,
+    /// This box is new or has lost blocks. Its neighbors have theirs, and leave it their airtime.
+    CatchingUp,
+}
 
 #[derive(new)]
 #[allow(clippy::too_many_arguments)]
@@ -43,7 +53,7 @@ pub struct Saver {
     #[new(default)]
     group_saved: Notify,
     #[new(default)]
-    backlog_token_count: Mutex<usize>,
+    copy_mode: watch::Sender<CopyMode>,
 }
 
 impl Saver {
@@ -83,10 +93,10 @@ impl Saver {
             let deadline = Instant::now() + self.pacer.get_delta_interval().mul_f64(age_factor);
             while cache.lock_memory_tier().has_staged_blocks() {
                 if cache.lock_memory_tier().is_group_full() || Instant::now() >= deadline {
-                    self.pacer.wait_for_delta_budget().await;
+                    self.wait_for_delta_budget().await;
                     sleep(Duration::from_secs(1)).await;
                 } else if self.has_first_copy() {
-                    self.pacer.wait_for_delta_budget().await;
+                    self.wait_for_delta_budget().await;
                     sleep(self.pacer.draw_suppression_delay(Duration::ZERO)).await;
                     if !self.has_first_copy() {
                         continue;
@@ -101,28 +111,30 @@ impl Saver {
         }
     }
 
-    /// Whether flash or the daily budgets keep a box from copying every template, so that neighbors
-    /// depend on each other's copies.
-    pub fn are_copies_divided(&self) -> bool {
-        self.advertisements.is_flash_scarce() || !self.can_afford_backlog()
+    pub fn get_copy_mode(&self) -> CopyMode {
+        match self.advertisements.is_flash_scarce() {
+            true => CopyMode::Divided,
+            false => *self.copy_mode.borrow(),
+        }
     }
 
-    fn can_afford_backlog(&self) -> bool {
-        let token_count = *self.backlog_token_count.lock() as f64;
-        self.budgets.can_afford_copies(
-            token_count / self.env.get_prefill_tokens_per_s(),
-            token_count * self.env.model_info.state_bytes_per_token as f64,
-        )
+    /// Takes effect while flash suffices for all templates.
+    pub fn set_copy_mode(&self, mode: CopyMode) {
+        self.copy_mode.send_replace(mode);
     }
 
-    /// Sets the tokens of the copies that the planner has yet to make.
-    pub fn set_backlog(&self, token_count: usize) {
-        *self.backlog_token_count.lock() = token_count;
+    async fn wait_for_delta_budget(&self) {
+        let mut copy_mode = self.copy_mode.subscribe();
+        tokio::select! {
+            biased;
+            _ = copy_mode.wait_for(|mode| *mode == CopyMode::CatchingUp) => {}
+            () = self.pacer.wait_for_delta_budget() => {}
+        }
     }
 
     /// Whether neighbors need a staged block soon. If flash is scarce, each copy was made for them.
     fn has_first_copy(&self) -> bool {
-        if !self.are_copies_divided() {
+        if self.get_copy_mode() != CopyMode::Divided {
             return false;
         }
         let pinned_blocks = self.cache.get_pinned_blocks();

@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use kvmesh_core::budget::Budget;
 use kvmesh_core::trace::Event;
 use kvmesh_net::mesh::MemberTopic;
 use kvmesh_net::transport::Service;
+use kvmesh_platform::{HeaderOrder, StateFile};
 use kvmesh_sim::{DiskFaults, run_simulation};
 
 use crate::harness::*;
@@ -380,4 +382,95 @@ fn text_spreads_from_box_to_box_instead_of_from_its_advertiser() {
             }
         });
     }
+}
+
+#[test]
+fn idle_box_finds_damaged_blocks_and_computes_them_again() {
+    run_simulation(async {
+        let mesh = TestMesh::start(4, Settings::default()).await;
+        let texts = ["first", "second", "third"].map(|name| create_text(name, 1000));
+        for text in &texts {
+            mesh.ask(0, create_marked_request(text)).await;
+        }
+        sleep_seconds(600).await;
+        let disk = mesh.network.get_disk(1);
+        let paths = disk.list_paths("blocks/");
+        assert_eq!(paths.len(), 12);
+        for path in paths.iter().step_by(2) {
+            disk.set_file(path, "damaged".into());
+        }
+        sleep_seconds(900).await;
+        for text in &texts {
+            let answer = mesh.ask(1, create_marked_request(text)).await;
+            assert!(answer.sources.local_tokens >= 1000, "{answer:?}");
+        }
+    });
+}
+
+#[test]
+fn copies_after_an_edit_leave_write_budget_for_the_next_edit() {
+    const NODE_COUNT: usize = 8;
+    const REMAINING_BYTES: f64 = 90e6;
+    run_simulation(async {
+        let settings = Settings {
+            cache_budget_bytes: 1_000_000_000,
+            ..Settings::default()
+        };
+        let mut mesh = TestMesh::start(NODE_COUNT, settings).await;
+        let file = StateFile {
+            path: "state/spending",
+            header_order: HeaderOrder::ChecksumFirst,
+            max_read_count: 1,
+        };
+        let spending = (1e3, Budget::default(), vec![(800e6 - REMAINING_BYTES, 1e3)]);
+        for index in 0..NODE_COUNT {
+            mesh.network.kill_node(index);
+            (file.save(&mesh.network.get_disk(index), &spending).await).unwrap();
+            mesh.start_node_again(index).await;
+        }
+        sleep_seconds(120).await;
+        // 42 MB, so the budget covers them once and after the first edit.
+        let suffixes = Vec::from_iter((0..16).map(|index| create_text(&format!("s{index}x"), 640)));
+        let house_texts = ["old", "new", "newer"].map(|name| create_text(name, 256));
+        let create_extension =
+            |house_text: &str, suffix| create_marked_request(&format!("{house_text}{suffix}"));
+        mesh.publish_template("house", &house_texts[0]).await;
+        sleep_seconds(60).await;
+        for (index, suffix) in suffixes.iter().enumerate() {
+            (mesh.ask(
+                index % NODE_COUNT,
+                create_extension(&house_texts[0], suffix),
+            ))
+            .await;
+        }
+        sleep_seconds(1800).await;
+        let sum_written_bytes = || -> u64 {
+            (mesh
+                .nodes
+                .iter()
+                .map(|node| node.get_status().flash_written_bytes))
+            .sum()
+        };
+        for text in &house_texts[1..] {
+            let initial_bytes = sum_written_bytes();
+            mesh.publish_template("house", text).await;
+            sleep_seconds(1800).await;
+            let mean_bytes = (sum_written_bytes() - initial_bytes) / NODE_COUNT as u64;
+            assert!(
+                (5_000_000..35_000_000).contains(&mean_bytes),
+                "mean_bytes is {mean_bytes}"
+            );
+        }
+        for (index, suffix) in suffixes.iter().enumerate() {
+            let answer = (mesh.ask(
+                (index + 3) % NODE_COUNT,
+                create_extension(&house_texts[2], suffix),
+            ))
+            .await;
+            assert!(
+                answer.sources.computed_tokens < 320,
+                "suffix {index}: {answer:?}"
+            );
+        }
+    });
 }

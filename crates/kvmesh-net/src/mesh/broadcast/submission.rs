@@ -109,6 +109,10 @@ impl Broadcaster {
         }
     }
 
+    pub fn are_advertisements_rare(&self) -> bool {
+        (self.replica.lock_state().broadcast.budget).allows_lazy_records()
+    }
+
     pub fn floods_advertisements(&self) -> bool {
         self.replica.get_members().len() < LARGE_MESH_MEMBER_COUNT
     }
