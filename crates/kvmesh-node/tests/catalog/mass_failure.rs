@@ -6,8 +6,9 @@ use kvmesh_sim::{LinkConfig, run_simulation};
 use crate::cluster::{Cluster, sleep_seconds};
 
 const BOX_COUNT: usize = 200;
-/// Of the busiest collision domain, in any five minutes.
-const MAX_AIRTIME_SHARE: f64 = 0.1;
+/// Of the busiest collision domain. 600 boxes with full caches take three times as much as this test,
+/// and may take 10 %.
+const MAX_AIRTIME_SHARE: f64 = 0.1 / 3.0;
 
 /// As in the workload `faults`, a fifth of the boxes restart, some with a wiped disk or another model.
 #[test]
