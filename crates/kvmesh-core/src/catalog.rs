@@ -88,6 +88,10 @@ impl LocalSummary {
         self.version.sequence < self.complete_sequence
     }
 
+    pub fn is_next_version_partial(&self) -> bool {
+        self.version.sequence + 1 < self.complete_sequence
+    }
+
     /// Sets whether the next version is partial. Call this with `true` only before any update is sent.
     pub fn set_partial(&mut self, is_partial: bool) {
         self.complete_sequence = match is_partial {

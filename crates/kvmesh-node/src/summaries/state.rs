@@ -103,7 +103,9 @@ impl SyncState {
     /// Returns whether the set of keys changed.
     pub fn insert_block(&mut self, id: &BlockId) -> bool {
         let is_new = self.local.insert(id);
+        // A later block may replace a damaged one, which the complete version has removed.
         let is_settled = (self.settled_summary.as_ref())
+            .filter(|_| self.local.is_next_version_partial())
             .is_some_and(|settled| settled.key_hashes.contains(&id.key.to_key_hash()));
         if is_new && !is_settled {
             self.urgent_sequence = self.local.version().sequence + 1;

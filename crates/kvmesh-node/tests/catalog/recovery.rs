@@ -263,3 +263,28 @@ fn only_a_neighbor_without_a_stale_summary_gets_the_batches_of_old_blocks() {
         assert!(listed_keys.count() > 350);
     });
 }
+
+/// The complete summary reaches the neighbors in responses, so the holder does not learn that they
+/// have dropped the stale one.
+#[test]
+fn lost_block_that_is_saved_again_after_the_verification_is_advertised_in_time() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(80), 4).await;
+        cluster.save_blocks(0, 0..101, None).await;
+        sleep_seconds(1000).await;
+        let key = cluster.save_blocks(0, 100..101, None).await[0];
+        cluster.nodes[0].store.remove(&key).await;
+        restart_with_a_slow_card(&mut cluster, 0..1).await;
+        cluster.nodes[0].store.wait_until_verified().await;
+        sleep_seconds(7).await;
+        let neighbors = cluster.list_neighbors(0);
+        for &index in &neighbors {
+            cluster.save_blocks(index, 200..201, None).await;
+        }
+        sleep_seconds(3).await;
+        let is_listed = |index: &usize| cluster.is_in_catalog(*index, 0, &key);
+        assert!(!neighbors.iter().any(is_listed));
+        cluster.save_blocks(0, 100..101, None).await;
+        (cluster.wait_until(10, || neighbors.iter().all(is_listed))).await;
+    });
+}
