@@ -1,0 +1,11 @@
+# H42: One other busy process made a box at least 35 times slower
+
+**Found by** a model, on real processes of 0.7.0.
+
+**Cause.** ggml's threads spin at a barrier after each operation, and a token has hundreds. While another process had one thread's CPU, all others waited for its whole time slice.
+
+**Fix.** In [our backend](../backend.md), a job waits only for tasks that have started, never for a thread. Workers offer their CPU between tasks, so that they are rarely preempted within one, and sleep after 0.2 ms without work.
+On four CPUs of a quiet Zen 3, 32 tokens with SmolLM2's shape took 0.12 to 0.17 s alone, 0.17 to 0.21 s beside one busy process, and 0.17 to 0.21 s beside two (nine answers each).
+A model that runs on llama.cpp's backend still has its barriers.
+
+**Tests.** `a_job_does_not_wait_for_a_worker_that_never_runs` and `idle_workers_sleep`.
