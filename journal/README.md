@@ -91,6 +91,7 @@ Each file records one design decision: the problem, every option with its number
 
 - [Bit-identical state from llama.cpp](real-model-numerics.md)
 - [Dot-product kernels on ARM](arm-kernels.md)
+- [A backend with one specified result](backend.md)
 - [The engine on our own backend](engine-integration.md)
 - [Drafted tokens](drafts.md)
 - [The state codec](state-codec.md)

@@ -64,5 +64,6 @@ Without SDOT, three tokens per tile spilled, and took 12.7 cycles on the A53. De
 
 ## Measurements that failed
 
-- With a build on the same four CPUs, llama-server's spinning threads took up to 50 times as long, and ours up to 6 times. Those runs were discarded.
+- On four CPUs that other jobs shared, llama-server's spinning threads took up to 30 s for an answer that usually took 1 s. Those runs were discarded, so four threads with AVX-512 are not compared.
+- The quiet machine had neither AVX-512 nor the trained models. Its 4- and 5-bit figures predate the unpacking. Up to four cases ran at once on separate cores, so they shared memory bandwidth.
 - Random weights repeat themselves, so drafts from the prompt raised their decode rate through HTTP, for granite's shape by a third or more. The manual's ratios for them use decoding without drafts.
