@@ -211,7 +211,10 @@ def test_started_call_follows_the_schema_only_of_a_strict_tool(model_url: str, r
     def order_pizza(is_strict: bool) -> ChatCompletion:
         return create_client(model_url).chat.completions.create(
             model="assistant",
-            messages=[{"role": "user", "content": "Order a pizza."}, {"role": "assistant", "content": "<tool_call>"}],
+            messages=[
+                {"role": "user", "content": "Order a pizza with order_pizza."},
+                {"role": "assistant", "content": "<tool_call>"},
+            ],
             tools=[tool | {"function": tool["function"] | {"strict": is_strict}} for tool in TOOLS],
             parallel_tool_calls=False,
             response_format=response_format,
