@@ -86,7 +86,8 @@ pub fn select_buffer_limits(
         false => SMALL_BUFFER_BYTES,
     };
     BufferLimits {
-        fetched_bytes: size_bytes,
+        // A prompt fetches at most this much, and computes the rest.
+        fetched_bytes: SMALL_BUFFER_BYTES,
         unsaved_bytes: size_bytes,
         snapshot_bytes: size_bytes,
     }
@@ -148,7 +149,7 @@ mod tests {
     }
 
     #[test]
-    fn small_box_halves_its_buffers_beside_a_large_model() {
+    fn small_box_halves_two_buffers_beside_a_large_model() {
         let select_mib = |model_bytes, memory_bytes| {
             let limits = select_buffer_limits(model_bytes, 4096, memory_bytes);
             [
@@ -159,7 +160,7 @@ mod tests {
             .map(|bytes| bytes >> 20)
         };
         assert_eq!(select_mib(195_000_000, 427_000_000), [12; 3]);
-        assert_eq!(select_mib(305_000_000, 512 << 20), [6; 3]);
+        assert_eq!(select_mib(305_000_000, 512 << 20), [12, 6, 6]);
         assert_eq!(select_mib(305_000_000, 1 << 30), [64, 32, 60]);
     }
 
