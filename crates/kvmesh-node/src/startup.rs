@@ -24,6 +24,7 @@ use crate::demand::advertisements::Advertisements;
 use crate::demand::advertiser::Advertiser;
 use crate::demand::member_share::MemberShares;
 use crate::demand::pacing::Pacer;
+use crate::demand::rendezvous;
 use crate::demand::rendezvous::client::RendezvousClient;
 use crate::demand::rendezvous::server::RendezvousServer;
 use crate::demand::texts::TextExchange;
@@ -414,6 +415,8 @@ impl NodeState {
             );
             platform.spawn(servable_blocks.follow_changes(recovered));
             let transport = peers.mesh.transport();
+            transport
+                .set_idempotence_check(Service::Rendezvous, rendezvous::messages::is_idempotent);
             platform.spawn(uploader.run_upload_server(transport.accept_streams(Service::Blocks)));
             platform.spawn(
                 rendezvous_server

@@ -229,13 +229,7 @@ pub async fn run_server(
         _ = serve_connections(listener, server) => {}
     }
     shutdown.fail_open_requests().await;
-    let flush = async {
-        node.flush().await;
-        if let Some(mesh) = node.mesh() {
-            mesh.transport().flush(node.store().disk()).await;
-        }
-    };
-    tokio::time::timeout(FLUSH_TIMEOUT, flush)
+    tokio::time::timeout(FLUSH_TIMEOUT, node.flush())
         .await
         .with_context(|| format!("the node's state was not written within {FLUSH_TIMEOUT:?}"))?;
     // Nothing is left to flush, and `exec` would discard a signal that was only recorded.

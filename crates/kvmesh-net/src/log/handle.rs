@@ -4,8 +4,9 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kvmesh_core::codec::decode;
 use kvmesh_core::identity::{NodeId, PublicKey};
-use kvmesh_log::sync::{PeerState, Summary};
+use kvmesh_log::sync::{PeerState, Request, Summary};
 use kvmesh_log::{BlobRef, Entry, InsertError, Insertion, Key, Register, ZoneId};
 use kvmesh_platform::Platform;
 use parking_lot::{Mutex, MutexGuard};
@@ -94,6 +95,10 @@ impl Log {
         let log = Self {
             inner: Arc::new(inner),
         };
+        // A replay could make a blank card vote with the log of an earlier time.
+        transport.set_idempotence_check(Service::Log, |payload| {
+            !matches!(decode(payload), Ok(Request::MarkVoter(_)))
+        });
         let requests = transport.receive_datagrams(Service::Log);
         platform.spawn(log.clone().serve_requests(requests));
         platform.spawn(log.clone().run_driver());

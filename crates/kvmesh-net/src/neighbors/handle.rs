@@ -18,7 +18,7 @@ use super::state::State;
 use super::storage::Files;
 use super::table::Measurement;
 use super::types::{Neighbor, NeighborChange, NeighborConfig};
-use super::{discovery, fallback, landmarks, links, recovery, table};
+use super::{discovery, fallback, landmarks, links, messages, recovery, table};
 use crate::mesh::Mesh;
 use crate::transport::Service;
 
@@ -78,6 +78,7 @@ impl Neighbors {
         service.report_neighbor_set(&service.state.lock());
         mesh.set_nearby_peers(service.list_nearby_peers());
 
+        (mesh.transport()).set_idempotence_check(Service::Neighbors, messages::is_idempotent);
         let datagrams = mesh.transport().receive_datagrams(Service::Neighbors);
         platform.spawn(service.clone().answer_messages(datagrams));
         platform.spawn(service.clone().follow_members(member_changes));

@@ -68,6 +68,15 @@ pub struct PeerList {
     pub is_neighbor: bool,
 }
 
+/// A replay of the others would restore an earlier relation or position.
+pub fn is_idempotent(payload: &[u8]) -> bool {
+    use Message::{ListPeers, Ping, Pong, Probe, RepeatLink};
+    matches!(
+        decode(payload),
+        Some(Probe { .. } | ListPeers { .. } | Ping | Pong | RepeatLink)
+    )
+}
+
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     codec::encode_versioned(FORMAT_VERSION, value)
 }

@@ -103,20 +103,15 @@ impl Transport {
         let rng = transport.datagrams.contact_pacer.fork_rng();
         platform.spawn(transport.clone().run_silence_probes(rng));
         platform.spawn(transport.clone().ping_before_bursts());
-        let (receiver, task_platform) = (transport.clone(), platform.clone());
-        platform.spawn(async move {
-            let log = receiver.datagrams.sessions.lock().initiation_log.clone();
-            log.load_at_start(&*task_platform.disk).await;
-            task_platform.spawn(log.run_storage(task_platform.disk.clone()));
-            receiver.receive_packets().await;
-        });
+        platform.spawn(transport.clone().receive_packets());
         transport
     }
 
-    /// Saves the received handshakes, which are otherwise saved at a limited rate.
-    pub async fn flush(&self, disk: &dyn kvmesh_platform::Disk) {
-        let log = self.datagrams.sessions.lock().initiation_log.clone();
-        log.flush(disk).await;
+    /// Selects the payloads of `service` that an initiation may carry. Anyone who has recorded one can
+    /// replay it after its receiver's restart, however much later. The others wait for the session,
+    /// which costs a round trip. By default, requests count as idempotent, and one-way messages do not.
+    pub fn set_idempotence_check(&self, service: Service, is_idempotent: fn(&[u8]) -> bool) {
+        self.datagrams.sessions.lock().idempotence_checks[service as usize] = Some(is_idempotent);
     }
 
     /// Sends at most once, with a handshake if there is no session. Never blocks. A message above

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use kvmesh_platform::MAX_DATAGRAM_BYTES;
 
-use super::service::Service;
+use super::service::{SERVICE_COUNT, Service};
 
 pub(super) const TYPE_MASK: u8 = 0xf0;
 pub(super) const ONE_WAY: u8 = 0x00;
@@ -22,6 +22,26 @@ pub(super) fn is_request(message: &[u8]) -> bool {
 
 pub(super) fn is_ping_or_response(message: &[u8]) -> bool {
     (message.first()).is_some_and(|header| matches!(header & TYPE_MASK, PING | RESPONSE))
+}
+
+/// By service code. See [`Transport::set_idempotence_check`](super::Transport::set_idempotence_check).
+pub(super) type IdempotenceChecks = [Option<fn(&[u8]) -> bool>; SERVICE_COUNT];
+
+/// Whether a replay of `message` is harmless.
+pub(super) fn is_idempotent(message: &[u8], checks: &IdempotenceChecks) -> bool {
+    let Some(header) = message.first() else {
+        return false;
+    };
+    let check = checks
+        .get(usize::from(header & !TYPE_MASK))
+        .copied()
+        .flatten();
+    match header & TYPE_MASK {
+        ONE_WAY => check.is_some_and(|check| check(&message[1..])),
+        REQUEST => check.is_none_or(|check| check(&message[REQUEST_HEADER_BYTES..])),
+        // The others are the transport's own, and a response needs a pending request.
+        _ => true,
+    }
 }
 
 /// Whether `message` is exchanged only between neighbors, which list each other as members.

@@ -8,7 +8,6 @@ mod endpoint;
 mod first_contact;
 mod handle;
 mod identify;
-mod initiation_log;
 mod limits;
 mod message;
 mod noise;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 /// Earlier epochs are kept so that their initiations cannot be replayed.
-const MAX_EPOCHS: usize = 4;
+const MAX_EPOCHS: usize = 64;
 
 struct Window {
     epoch: u64,
@@ -20,10 +20,6 @@ pub(super) struct ReplayFilter {
 }
 
 impl ReplayFilter {
-    pub fn has_window(&self, epoch: u64) -> bool {
-        self.windows.iter().any(|window| window.epoch == epoch)
-    }
-
     /// Records `sequence`. Returns false for a duplicate, or a number below the window.
     pub fn insert(&mut self, epoch: u64, sequence: u32) -> bool {
         let Some(window) = self.windows.iter_mut().find(|window| window.epoch == epoch) else {

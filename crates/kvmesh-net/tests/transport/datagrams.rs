@@ -329,3 +329,20 @@ fn known_issue_handshake_just_before_a_crash_is_not_delivered_again() {
     let message_count = run_simulation(count_replayed_messages(2, SECOND / 10));
     assert_eq!(message_count, 0, "the message is delivered again");
 }
+
+#[test]
+fn initiation_carries_only_an_idempotent_request() {
+    for (payload, expected_packet_count) in [(b"get", 2), (b"put", 4)] {
+        run_simulation(async {
+            let (network, client, _server) = start_pair(LinkConfig::flat(2));
+            (client.transport).set_idempotence_check(Service::Status, |payload| payload == b"get");
+            // The second call is repeated after the server has reported an unknown session.
+            for extra_packet_count in [0, 2] {
+                assert_eq!(client.call_echo(1, payload).await.unwrap(), &payload[..]);
+                let packet_count = count_packets(&network).await;
+                assert_eq!(packet_count, expected_packet_count + extra_packet_count);
+                TestNode::start_in_pair(&network, 1);
+            }
+        });
+    }
+}

@@ -421,6 +421,11 @@ impl SyncTask {
         }
         if self.state.lock().is_restart(&id, &request) {
             self.mesh.report_peer_recovered(id);
+            // A request of one part can be the replayed handshake of an earlier process.
+            if request.offset == 0 {
+                let delay = CONFIRMATION_DELAY.mul_f64(self.rng.random_range(1.0..2.0));
+                (schedule.confirmation_time).get_or_insert(Instant::now() + delay);
+            }
         }
         let Some(response) = self.state.lock().handle_request(id, &request) else {
             return;

@@ -288,3 +288,39 @@ fn lost_block_that_is_saved_again_after_the_verification_is_advertised_in_time()
         (cluster.wait_until(10, || neighbors.iter().all(is_listed))).await;
     });
 }
+
+#[test]
+fn catalog_recovers_from_the_replayed_summary_of_an_earlier_process() {
+    run_simulation(async {
+        let mut cluster = Cluster::new(LinkConfig::flat(4), 24);
+        cluster.start_nodes(0..3).await;
+        sleep_seconds(120).await;
+        let initiations = std::sync::Arc::new(parking_lot::Mutex::new(Vec::new()));
+        let filter_initiations = initiations.clone();
+        // Without a session, each attempt of the summary is an initiation.
+        cluster.network.set_packet_filter(move |packet| {
+            if packet.source == 0 && packet.destination == 1 {
+                let is_summary = packet.label == kvmesh_net::transport::Service::Summaries as u8;
+                (filter_initiations.lock()).extend(is_summary.then(|| packet.payload.clone()));
+            }
+            packet.source + packet.destination != 1
+        });
+        cluster.start_nodes([0]).await;
+        sleep_seconds(10).await;
+        cluster.network.set_packet_filter(|_| true);
+        cluster.start_nodes([0, 1]).await;
+        let key = cluster.save_blocks(0, 0..1, None).await[0];
+        sleep_seconds(120).await;
+        assert!(cluster.is_in_catalog(1, 0, &key));
+
+        let socket = cluster.network.start_node(3).socket;
+        let initiation = initiations.lock()[0].clone();
+        socket.send(kvmesh_sim::get_node_address(1), initiation);
+        sleep_seconds(1).await;
+        assert!(
+            !cluster.is_in_catalog(1, 0, &key),
+            "the replay had no effect"
+        );
+        (cluster.wait_until(90, || cluster.is_in_catalog(1, 0, &key))).await;
+    });
+}

@@ -1,4 +1,5 @@
-//! The two handshake messages, each of which can carry one message of the application.
+//! The two handshake messages, each of which can carry one message of the application. That of an
+//! initiation can be replayed, so it must be idempotent. See journal/bugs/S29-handshake-replay.md.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use super::state::{
     IncomingHandshake, MESSAGE_LIFETIME, Message, OutgoingHandshake, Received, Session,
     SessionTable,
 };
-use crate::transport::message::is_between_neighbors;
+use crate::transport::message::{is_between_neighbors, is_idempotent};
 use crate::transport::noise::{HANDSHAKE_OVERHEAD_BYTES, SessionId};
 use crate::transport::packet::take_array;
 use crate::transport::packet_kind::PacketKind;
@@ -63,9 +64,12 @@ impl SessionTable {
     ) -> Option<Vec<u8>> {
         let capacity = compute_handshake_capacity(&credential);
         // A peer whose credential is still to be checked must not receive the message.
-        if let Some(message) =
-            message.take_if(|message| is_credential_requested || message.plaintext.len() > capacity)
-        {
+        let needs_session = |Message { plaintext, .. }: &mut Message| {
+            is_credential_requested
+                || plaintext.len() > capacity
+                || (state.is_initiator() && !is_idempotent(plaintext, &self.idempotence_checks))
+        };
+        if let Some(message) = message.take_if(needs_session) {
             self.queue_message(peer, message);
         }
         let entry = self.peers.get_mut(&peer)?;
@@ -204,7 +208,6 @@ impl SessionTable {
         peer: NodeId,
         source: SocketAddr,
         payload: HandshakePayload,
-        is_initiation: bool,
     ) -> Option<Received> {
         if !self.directory.authorize_peer(&peer, &payload.credential) {
             return None;
@@ -214,12 +217,6 @@ impl SessionTable {
             return None;
         };
         let epoch = u64::from_le_bytes(payload.epoch);
-        if !(self.peers.get(&peer)).is_some_and(|entry| entry.replay_filter.has_window(epoch)) {
-            self.initiation_log.refuse_earlier_initiations(peer, epoch);
-        }
-        if is_initiation && !self.initiation_log.insert(peer, epoch, payload.sequence) {
-            return None;
-        }
         let entry = self.get_or_insert_peer(peer);
         if !entry.replay_filter.insert(epoch, payload.sequence) {
             return None;
@@ -259,7 +256,7 @@ impl SessionTable {
         let payload = read_handshake(&mut state, body)?;
         let remote_epoch = u64::from_le_bytes(payload.epoch);
         let is_credential_requested = payload.is_credential_requested;
-        let mut received = self.accept_handshake(peer, source, payload, true)?;
+        let mut received = self.accept_handshake(peer, source, payload)?;
         self.respond_to_handshake(peer);
         self.peers.get_mut(&peer)?.incoming_handshake = Some(IncomingHandshake {
             id,
@@ -292,7 +289,7 @@ impl SessionTable {
         handshakes.shrink_to_fit();
         self.session_owners.remove(&id);
         let remote_epoch = u64::from_le_bytes(payload.epoch);
-        let received = self.accept_handshake(peer, source, payload, false)?;
+        let received = self.accept_handshake(peer, source, payload)?;
         self.install_session(peer, id, remote_epoch, *handshake.state);
         Some(received)
     }

@@ -15,7 +15,7 @@ use snow::{HandshakeState, StatelessTransportState};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use crate::transport::initiation_log::InitiationLog;
+use crate::transport::message::IdempotenceChecks;
 use crate::transport::noise::{NoiseIdentity, SessionId};
 use crate::transport::packet::PacketSocket;
 use crate::transport::packet_kind::PacketKind;
@@ -99,7 +99,7 @@ pub struct SessionTable {
     pub(super) directory: Arc<dyn PeerDirectory>,
     pub(super) probe_sender: mpsc::UnboundedSender<(NodeId, Instant)>,
     pub(super) rng: StdRng,
-    pub(in crate::transport) initiation_log: Arc<InitiationLog>,
+    pub(in crate::transport) idempotence_checks: IdempotenceChecks,
     pub(super) start_time: Instant,
     /// Only members, and peers that this box addressed, have an entry.
     pub(super) peers: FxHashMap<NodeId, Box<Peer>>,

@@ -59,7 +59,7 @@ impl SessionTable {
             directory,
             probe_sender,
             rng,
-            initiation_log: Arc::default(),
+            idempotence_checks: Default::default(),
             start_time: Instant::now(),
             peers: FxHashMap::default(),
             session_owners: FxHashMap::default(),

@@ -1,6 +1,7 @@
 //! The datagrams of the rendezvous protocol.
 
 use kvmesh_core::attestation::Attestation;
+use kvmesh_core::codec::decode_versioned;
 use kvmesh_core::key::BlockKey;
 use kvmesh_core::path::Position;
 use kvmesh_core::template::TemplateVersion;
@@ -19,6 +20,15 @@ pub struct Request {
     pub lookup_id: LookupId,
     pub position: Position,
     pub kind: RequestKind,
+}
+
+/// The receiver counts a use once per `lookup_id`, and keeps a set of attestations. A replay of the
+/// other requests would undo later ones.
+pub fn is_idempotent(payload: &[u8]) -> bool {
+    use RequestKind::{Attest, Lookup, Report};
+    decode_versioned(FORMAT_VERSION, payload).is_ok_and(|request: Request| {
+        matches!(request.kind, Lookup { .. } | Report { .. } | Attest(_))
+    })
 }
 
 #[derive(Serialize, Deserialize)]
