@@ -324,8 +324,7 @@ fn handshakes_of_many_epochs_are_not_delivered_after_a_power_cut() {
 }
 
 #[test]
-#[should_panic(expected = "the message is delivered again")]
-fn known_issue_handshake_just_before_a_crash_is_not_delivered_again() {
+fn handshake_just_before_a_crash_is_not_delivered_again() {
     let message_count = run_simulation(count_replayed_messages(2, SECOND / 10));
     assert_eq!(message_count, 0, "the message is delivered again");
 }
