@@ -196,6 +196,8 @@ impl CurrencyTracker {
         let period = READ_PERIOD_PER_MEMBER * self.member_count as u32;
         let delay = match self.is_eager {
             true => Duration::ZERO,
+            // The boots after a power cut need the channel first, unless the mesh is small.
+            false if period > 3 * START_TIMEOUT => self.rng.random_range(START_TIMEOUT..period),
             false => period.mul_f64(self.rng.random()),
         };
         self.schedule = Schedule::Due(now + delay);

@@ -95,7 +95,7 @@ impl Log {
         if !policy.is_urgent() {
             return decode(&call_with_retries().await?).ok();
         }
-        // Only the first attempt yields neither to congestion nor to the pacing of first contacts.
+        // Only the first attempt does not yield to congestion.
         // After a power cut, the retries of hundreds of boxes would otherwise sustain the overload.
         let first_attempt = transport.call(peer, Service::Log, &payload, 1, RESPONSE_TIMEOUT);
         let retries = async {

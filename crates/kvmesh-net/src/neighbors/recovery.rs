@@ -8,7 +8,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_control::links::LARGE_MESH_MEMBER_COUNT;
 use kvmesh_control::peers::PeerChange;
+use kvmesh_control::reconcile::select_direct_peers;
+use kvmesh_control::retry_factor::SharedLoss;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_platform::rate_limiter::RateLimiter;
@@ -49,6 +52,8 @@ const MIN_SUSPICIOUS_SILENCE: Duration = Duration::from_secs(45);
 const PING_RETRY_WEIGHT: f64 = 0.3;
 /// To a distant neighbor. Pings measure no delay, so more copies would fill a slow relay's queue.
 const MAX_PING_COPY_COUNT: u8 = 4;
+/// A path with a higher retry factor needs more pings than copies can replace.
+const MAX_BATCHED_RETRY_FACTOR: f64 = 2.0;
 const SWEEP_DURATION: Duration = Duration::from_secs(7);
 const SWEEP_PING_CYCLE: Duration = Duration::from_secs(2);
 /// Across a one-way partition, a neighbor seems to recover with each of its pings.
@@ -89,6 +94,16 @@ impl NeighborService {
         (self.state.lock().saved.table.neighbors.iter())
             .filter_map(|id| Some((*id, self.get_status(id).timeout_time?)))
             .collect()
+    }
+
+    /// Whether `peer`, which may be out of radio range, gets its pings as rare batches of copies.
+    /// Under 802.11s, each batch for a box that is off floods the mesh twice, whatever its size.
+    /// The loss of other paths does not count, because a neighbor that boots late looks like it.
+    fn batches_pings(&self, peer: &NodeId) -> bool {
+        let (status, prior_factor) = (self.get_status(peer), self.get_prior_factor(peer));
+        self.mesh.get_members().len() >= LARGE_MESH_MEMBER_COUNT
+            && SharedLoss::default().compute_retry_factor(status, prior_factor)
+                < MAX_BATCHED_RETRY_FACTOR
     }
 
     /// A ping shows that this box was unreachable. Silent neighbors may think so too, and two lost
@@ -147,10 +162,22 @@ pub async fn retry_unreachable_neighbors(service: Arc<NeighborService>) {
             sweep_end_time = now + SWEEP_DURATION;
         }
         let mut deadline = now + CYCLE_UPDATE_INTERVAL;
+        let neighbors = Vec::from_iter(service.list_neighbors().iter().map(|peer| peer.id));
+        let direct_peers = select_direct_peers(&neighbors);
+        // The recovery of a direct peer starts a sweep, which covers the others.
+        let batch_cycle = match direct_peers.iter().any(|id| unreachable.contains_key(id)) {
+            true => LONG_OUTAGE_PING_CYCLE,
+            false => PING_CYCLE,
+        };
         for (id, timeout_time) in &unreachable {
             let outage = now - *timeout_time;
             let is_sweep = now < sweep_end_time;
-            let cycle = compute_ping_cycle(&service, id, outage, unreachable.len(), is_sweep);
+            let mut cycle = compute_ping_cycle(&service, id, outage, unreachable.len(), is_sweep);
+            let mut batch_size = 1;
+            if !is_sweep && !direct_peers.contains(id) && service.batches_pings(id) {
+                batch_size = batch_cycle.div_duration_f64(cycle).round() as u8;
+                cycle = cycle.max(batch_cycle);
+            }
             // A random phase spreads the pings to neighbors that timed out together.
             let timer = timers.entry(*id).or_insert_with(|| PingTimer {
                 time: now,
@@ -166,7 +193,8 @@ pub async fn retry_unreachable_neighbors(service: Arc<NeighborService>) {
                         .platform
                         .spawn(send_paced_ping(service.clone(), *id));
                 } else {
-                    send_ping(&service, *id, !is_sweep && outage < LONG_OUTAGE).await;
+                    let is_copied = !is_sweep && outage < LONG_OUTAGE;
+                    send_ping(&service, *id, is_copied.then_some(batch_size)).await;
                 }
                 (timer.time, timer.cycle_share) = (Instant::now(), rng.random_range(0.98..1.02));
                 if outage > MAX_OUTAGE && !service.get_status(id).is_reachable() {
@@ -207,20 +235,22 @@ async fn restore_on_return(service: Arc<NeighborService>, peer: NodeId, measurem
 
 async fn send_paced_ping(service: Arc<NeighborService>, peer: NodeId) {
     if service.mesh.transport().pace_first_contact(peer).await {
-        send_ping(&service, peer, false).await;
+        send_ping(&service, peer, None).await;
     }
 }
 
 /// After a heal, all boxes sweep at once, and a ping often becomes needless before its permit.
-async fn send_ping(service: &NeighborService, peer: NodeId, is_copied: bool) {
+/// Without `min_copy_count`, even a distant `peer` gets a single packet.
+async fn send_ping(service: &NeighborService, peer: NodeId, min_copy_count: Option<u8>) {
     let transport = service.mesh.transport();
     let permit = transport.acquire_permit(None, Priority::Deadline).await;
     if !service.get_status(&peer).is_reachable() {
-        let copy_count = if is_copied && !transport.are_relays_congested() {
-            let table = &service.state.lock().saved.table;
-            table.compute_max_copy_count(&peer).min(MAX_PING_COPY_COUNT)
-        } else {
-            1
+        let copy_count = match min_copy_count {
+            Some(min_count) if !transport.are_relays_congested() => {
+                let table = &service.state.lock().saved.table;
+                (table.compute_max_copy_count(&peer).max(min_count)).min(MAX_PING_COPY_COUNT)
+            }
+            _ => 1,
         };
         let payload = encode(&Message::Ping);
         transport.send_with_copies(peer, Service::Neighbors, &payload, permit, copy_count);

@@ -15,9 +15,8 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_platform::lookup_scope::get_current_lookup;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
-use super::handle::Transport;
 use super::message::is_request;
 use super::service::{PeerDirectory, Service};
 
@@ -217,40 +216,22 @@ impl CircuitBreaker {
         }
     }
 
+    pub fn is_tripped(&self) -> bool {
+        (self.state.lock().trip_time).is_some_and(|time| time <= Instant::now())
+            && !self.has_exemption()
+    }
+
+    pub fn is_neighbor(&self, peer: &NodeId) -> bool {
+        self.state.lock().neighbors.contains(peer)
+    }
+
+    pub fn create_exemption(&self) -> BreakerExemption {
+        BreakerExemption {
+            _reference: self.exemptions.clone(),
+        }
+    }
+
     fn has_exemption(&self) -> bool {
         Arc::strong_count(&self.exemptions) > 1
-    }
-}
-
-impl Transport {
-    /// Whether messages to other than direct peers are dropped, because this box receives nothing.
-    pub fn is_breaker_tripped(&self) -> bool {
-        let breaker = &self.datagrams.circuit_breaker;
-        (breaker.state.lock().trip_time).is_some_and(|time| time <= Instant::now())
-            && !breaker.has_exemption()
-    }
-
-    /// Whether the breaker is tripped, or was within `period` although a direct peer is running.
-    /// The channel has then failed, and not the peers.
-    pub fn had_channel_outage(&self, period: Duration) -> bool {
-        let is_tripped = self.is_breaker_tripped();
-        let state = self.datagrams.circuit_breaker.state.lock();
-        let was_heard = |id| self.peers().get_status(id).receive_time >= state.reset_time;
-        is_tripped
-            || (state.reset_time.is_some_and(|time| time.elapsed() < period)
-                && select_direct_peers(&state.neighbors).iter().any(was_heard))
-    }
-
-    /// Returns false if the breaker is still tripped after `max_wait`.
-    pub(super) async fn wait_for_breaker_reset(&self, max_wait: Duration) -> bool {
-        let reset = self.datagrams.circuit_breaker.reset_wakeup.notified();
-        !self.is_breaker_tripped() || timeout(max_wait, reset).await.is_ok()
-    }
-
-    /// For a rare operation that must find any reachable member within seconds.
-    pub fn create_breaker_exemption(&self) -> BreakerExemption {
-        BreakerExemption {
-            _reference: self.datagrams.circuit_breaker.exemptions.clone(),
-        }
     }
 }

@@ -83,7 +83,7 @@ impl Backoff {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Priority {
-    /// Rare and small, so a first attempt never waits.
+    /// Rare and small, so a first attempt never waits, and none waits for its admission after a start.
     Immediate,
     /// One request per two delays, which spreads a burst but meets a deadline of seconds.
     Deadline,

@@ -11,7 +11,7 @@ use kvmesh_platform::{Platform, Spawner};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
 use super::circuit_breaker::{CircuitBreaker, OutgoingMessage};
@@ -65,7 +65,10 @@ pub(super) struct DatagramLayer {
     pub sessions: Mutex<SessionTable>,
     pub peers: PeerTable,
     pub congestion_control: CongestionControl,
-    pub contact_pacer: ContactPacer,
+    pub contact_pacer: Mutex<ContactPacer>,
+    /// Held by the request whose admission is next. Tokio's mutex serves in order of arrival.
+    pub admission_lock: tokio::sync::Mutex<()>,
+    pub admission_wakeup: Notify,
     pub circuit_breaker: CircuitBreaker,
     pub queues: ServiceQueues<Datagram>,
     /// Starts at random, so that a response from before a restart matches no request.
@@ -89,7 +92,9 @@ impl DatagramLayer {
             spawner: platform.spawner.clone(),
             directory: directory.clone(),
             limiter,
-            contact_pacer: ContactPacer::new(StdRng::seed_from_u64(first_request_id.into())),
+            contact_pacer: ContactPacer::new(StdRng::seed_from_u64(first_request_id.into())).into(),
+            admission_lock: tokio::sync::Mutex::default(),
+            admission_wakeup: Notify::new(),
             circuit_breaker: CircuitBreaker::new(directory.clone()),
             next_request_id: Mutex::new(first_request_id),
             sessions: Mutex::new(SessionTable::new(
@@ -226,8 +231,10 @@ impl DatagramLayer {
                 .record_request(request_id);
         }
         let start_time = Instant::now();
-        let response =
-            (response.await).inspect(|_| self.contact_pacer.record_response(start_time.elapsed()));
+        let response = response.await;
+        if response.is_some() && (self.contact_pacer.lock()).record_response(start_time.elapsed()) {
+            self.admission_wakeup.notify_one();
+        }
         response.ok_or_else(|| {
             self.sessions.lock().reset_address(&peer);
             TransportError::Timeout { peer, timeout }
@@ -262,7 +269,10 @@ impl DatagramLayer {
         let is_foreign = self.directory.is_foreign_peer(&peer);
         if !is_foreign {
             self.peers.record_datagram(peer);
-            self.contact_pacer.record_datagram();
+            self.contact_pacer.lock().record_datagram();
+            if let Some(is_booting) = received.is_peer_booting {
+                self.contact_pacer.lock().record_handshake(peer, is_booting);
+            }
             self.circuit_breaker.record_sender(peer);
         }
         if received.is_response_deferred {

@@ -1,72 +1,87 @@
-//! Paces the first requests of a starting box to peers that may be out of radio range.
+//! Decides when a starting box may send to a peer that it has not heard, and that may be out of radio
+//! range. No I/O; [`contact_pacing`](super::contact_pacing) does the waiting.
 //!
-//! Under 802.11s, such a request can flood the mesh, and the floods of a power cut would block the
-//! channel. So each one needs a fast response just before it, which shows that the channel is free.
-//! See journal/bugs/H20-power-cut-under-hwmp.md and journal/bugs/H33-late-radios-under-hwmp.md.
+//! Under 802.11s, such a packet can flood the mesh, and does so again and again while the peer is
+//! off. The floods of a power cut would block the channel. So each admission of a peer needs a fast
+//! response just before it, and lasts for one path discovery. See journal/boot-path-discovery.md.
 
-use std::collections::BTreeSet;
-use std::ops::Range;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
-use kvmesh_platform::lookup_scope::get_current_lookup;
-use kvmesh_platform::timing::add_jitter;
-use parking_lot::Mutex;
+use rand::RngExt;
 use rand::rngs::StdRng;
-use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
-use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
-
-use super::handle::Transport;
-use super::silence_probes::CHANNEL_CHECK_DURATION;
+use tokio::time::Instant;
 
 /// From the first datagram that this process receives.
 const PACING_PERIOD: Duration = Duration::from_secs(80);
 /// Covers the neighbors and the links. A box with more destinations is asking all members.
 const MAX_PACED_PEER_COUNT: usize = 48;
-/// A few floods. The limit grows with the running time, so that a box on slow links proceeds too.
-const MAX_FAST_ROUND_TRIP: Duration = Duration::from_millis(40);
-const ROUND_TRIP_GROWTH_DIVISOR: u32 = 100;
 /// A flood takes about as long to cross the mesh.
 const RESPONSE_LIFETIME: Duration = Duration::from_millis(50);
-const PING_INTERVAL: Duration = Duration::from_millis(750);
-/// A fast response admits one more peer for each such period without a slow one. Dead peers would
-/// otherwise cost a ping interval each.
-const CREDIT_GROWTH_PERIOD: Duration = Duration::from_secs(3);
-/// The wait for a fast response, per peer. Peers that timed out together would block a full channel.
-const TIMEOUT_RANGE: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(18);
+/// A box counts as booting for this long, which covers the boots after one power cut.
+pub(super) const BOOT_PERIOD: Duration = Duration::from_secs(60);
+/// A discovery takes 3 s to fail, and the packets of that time share its floods.
+const ADMISSION_LIFETIME: Duration = Duration::from_millis(2500);
+/// Between two admissions of one peer, once a response has been slow. A peer that boots later
+/// contacts this box itself, so these only make up for loss, twice within the catalogs' deadline.
+const READMISSION_INTERVAL: Duration = Duration::from_secs(12);
 /// A box that has heard nobody for this long after its start may have no working radio yet.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
 /// It then sends to other than direct peers in bursts, this far apart. When the radios come up, the
 /// boxes hear each other before more than a few have sent a burst.
-const BURST_INTERVAL: Duration = Duration::from_secs(12);
-/// Within a burst. A radio discovers one path a second, so those to the neighbors must come first.
-const NEIGHBOR_LEAD_TIME: Duration = Duration::from_millis(2);
+pub(super) const BURST_INTERVAL: Duration = Duration::from_secs(12);
 
-pub(super) struct ContactPacer {
-    start_time: Instant,
-    /// Of the bursts, from `start_time`.
-    burst_offset: Duration,
-    state: Mutex<PacerState>,
-    /// Held by the request that is next. Tokio's mutex serves in order of arrival.
-    queue_lock: tokio::sync::Mutex<()>,
-    wakeup: Notify,
+/// Which responses admit a peer.
+struct AdmissionRule {
+    /// The longest fast round trip. It grows with the running time, so that a box on slow links
+    /// proceeds too.
+    max_round_trip_time: Duration,
+    growth_divisor: u32,
+    /// A fast response counts only this long after a slow one, such as that of a discovery.
+    hold_time: Duration,
+    /// It admits one more peer for each such period without a slow one. Dead peers would otherwise
+    /// cost a ping interval each.
+    credit_growth_period: Duration,
 }
 
-struct PacerState {
-    requested_peers: BTreeSet<NodeId>,
-    admitted_peers: BTreeSet<NodeId>,
+impl AdmissionRule {
+    /// Allows a few floods per round trip.
+    const DEFAULT: Self = Self {
+        max_round_trip_time: Duration::from_millis(40),
+        growth_divisor: 100,
+        hold_time: Duration::ZERO,
+        credit_growth_period: Duration::from_secs(3),
+    };
+    /// While the direct peers are booting too. Boxes at a building's edge have the most neighbors out
+    /// of range, and see only part of the load that their floods cause inside.
+    const POWER_CUT: Self = Self {
+        max_round_trip_time: Duration::from_millis(25),
+        growth_divisor: 1000,
+        hold_time: Duration::from_millis(1500),
+        credit_growth_period: PACING_PERIOD,
+    };
+}
+
+pub(super) struct ContactPacer {
+    pub start_time: Instant,
+    /// Of the bursts, from `start_time`.
+    burst_offset: Duration,
+    /// The peers that have waited for an admission, and the time of their last.
+    admission_times: BTreeMap<NodeId, Option<Instant>>,
     /// Of the last fast response.
     response_time: Option<Instant>,
     /// The peers that this response still admits.
     credit_count: u32,
     slow_response_time: Option<Instant>,
     /// Of the first datagram.
-    reception_time: Option<Instant>,
+    pub reception_time: Option<Instant>,
     /// As at the start, because the directory omits those that have timed out.
-    direct_peers: Vec<NodeId>,
-    rng: StdRng,
+    pub direct_peers: Vec<NodeId>,
+    /// Whether each peer that this box has heard was booting at its first handshake.
+    boot_flags: BTreeMap<NodeId, bool>,
+    has_response: bool,
+    pub rng: StdRng,
 }
 
 impl ContactPacer {
@@ -74,172 +89,114 @@ impl ContactPacer {
         Self {
             start_time: Instant::now(),
             burst_offset: BURST_INTERVAL.mul_f64(rng.random()),
-            state: Mutex::new(PacerState {
-                requested_peers: BTreeSet::new(),
-                admitted_peers: BTreeSet::new(),
-                response_time: None,
-                credit_count: 0,
-                slow_response_time: None,
-                reception_time: None,
-                direct_peers: Vec::new(),
-                rng,
-            }),
-            queue_lock: tokio::sync::Mutex::default(),
-            wakeup: Notify::new(),
+            admission_times: BTreeMap::new(),
+            response_time: None,
+            credit_count: 0,
+            slow_response_time: None,
+            reception_time: None,
+            direct_peers: Vec::new(),
+            boot_flags: BTreeMap::new(),
+            has_response: false,
+            rng,
         }
     }
 
-    pub fn fork_rng(&self) -> StdRng {
-        StdRng::from_rng(&mut self.state.lock().rng)
+    pub fn record_datagram(&mut self) {
+        self.reception_time.get_or_insert_with(Instant::now);
     }
 
-    pub fn record_response(&self, round_trip_time: Duration) {
-        let (mut state, now) = (self.state.lock(), Instant::now());
-        let reception_time = state.reception_time.unwrap_or(now);
-        if round_trip_time
-            > MAX_FAST_ROUND_TRIP + (now - reception_time) / ROUND_TRIP_GROWTH_DIVISOR
+    pub fn record_handshake(&mut self, peer: NodeId, is_booting: bool) {
+        if self.is_pacing() {
+            self.boot_flags.entry(peer).or_insert(is_booting);
+        }
+    }
+
+    /// Of those that this box has heard. `None` before the first.
+    fn are_direct_peers_booting(&self) -> Option<bool> {
+        let flags = self
+            .direct_peers
+            .iter()
+            .filter_map(|id| self.boot_flags.get(id));
+        flags.copied().reduce(|left, right| left && right)
+    }
+
+    /// Whether only other than direct peers respond, which no flooded channel causes.
+    fn is_partitioned(&self) -> bool {
+        self.has_response
+            && self.has_silence_timed_out()
+            && self.are_direct_peers_booting().is_none()
+    }
+
+    /// Returns whether the response admits a peer.
+    pub fn record_response(&mut self, round_trip_time: Duration) -> bool {
+        let now = Instant::now();
+        self.has_response = true;
+        let reception_time = self.reception_time.unwrap_or(now);
+        let rule = match self.are_direct_peers_booting() {
+            Some(true) => AdmissionRule::POWER_CUT,
+            _ => AdmissionRule::DEFAULT,
+        };
+        if round_trip_time > rule.max_round_trip_time + (now - reception_time) / rule.growth_divisor
         {
-            state.slow_response_time = Some(now);
-            return;
+            self.slow_response_time = Some(now);
+            return false;
         }
-        let free_period = now - state.slow_response_time.unwrap_or(reception_time);
-        state.credit_count = 1 + free_period.div_duration_f64(CREDIT_GROWTH_PERIOD) as u32;
-        state.response_time = Some(now);
-        self.wakeup.notify_one();
+        if (self.slow_response_time).is_some_and(|time| now - time < rule.hold_time) {
+            return false;
+        }
+        let free_period = now - self.slow_response_time.unwrap_or(reception_time);
+        self.credit_count = 1 + free_period.div_duration_f64(rule.credit_growth_period) as u32;
+        self.response_time = Some(now);
+        true
     }
 
-    pub fn record_datagram(&self) {
-        self.state
-            .lock()
-            .reception_time
-            .get_or_insert_with(Instant::now);
+    pub fn is_pacing(&self) -> bool {
+        (self.reception_time).is_none_or(|time| time.elapsed() < PACING_PERIOD)
+    }
+
+    /// Whether a message to `peer`, which this box has not heard, must wait.
+    pub fn needs_admission(&self, peer: &NodeId) -> bool {
+        let is_admitted = self.admission_times.len() > MAX_PACED_PEER_COUNT
+            || self.is_partitioned()
+            || self.was_admitted_within(peer, ADMISSION_LIFETIME);
+        !self.direct_peers.is_empty()
+            && !self.direct_peers.contains(peer)
+            && (self.is_silent() || !is_admitted)
+    }
+
+    /// Returns false if `peer` has left its last admission unanswered, and the next is not due.
+    pub fn request_admission(&mut self, peer: NodeId) -> bool {
+        self.admission_times.entry(peer).or_default();
+        self.slow_response_time.is_none() || !self.was_admitted_within(&peer, READMISSION_INTERVAL)
+    }
+
+    pub fn admit_peer(&mut self, peer: NodeId) {
+        self.admission_times.insert(peer, Some(Instant::now()));
+    }
+
+    pub fn take_credit(&mut self) -> bool {
+        let has_credit = self.credit_count > 0
+            && (self.response_time).is_some_and(|time| time.elapsed() <= RESPONSE_LIFETIME);
+        self.credit_count -= u32::from(has_credit);
+        has_credit
     }
 
     pub fn is_silent(&self) -> bool {
-        let state = self.state.lock();
-        state.reception_time.is_none()
-            && !state.direct_peers.is_empty()
-            && self.start_time.elapsed() >= SILENCE_TIMEOUT
+        self.reception_time.is_none() && self.has_silence_timed_out()
     }
 
-    fn compute_next_burst_time(&self) -> Instant {
+    pub fn compute_next_burst_time(&self) -> Instant {
         let first_time = self.start_time + self.burst_offset;
         let burst_count = first_time.elapsed().div_duration_f64(BURST_INTERVAL).ceil();
         first_time + BURST_INTERVAL.mul_f64(burst_count)
     }
 
-    /// Resolves at the next burst, or soon after the silence ends.
-    pub async fn wait_for_burst(&self) {
-        let deadline = self.compute_next_burst_time();
-        while self.is_silent() && Instant::now() < deadline {
-            sleep(PING_INTERVAL.min(deadline - Instant::now())).await;
-        }
+    fn has_silence_timed_out(&self) -> bool {
+        !self.direct_peers.is_empty() && self.start_time.elapsed() >= SILENCE_TIMEOUT
     }
 
-    fn take_credit(&self) -> bool {
-        let mut state = self.state.lock();
-        let has_credit = state.credit_count > 0
-            && (state.response_time).is_some_and(|time| time.elapsed() <= RESPONSE_LIFETIME);
-        state.credit_count -= u32::from(has_credit);
-        has_credit
-    }
-}
-
-impl Transport {
-    /// If the radios have just come up, a response prevents the burst.
-    pub(super) async fn ping_before_bursts(self) {
-        let pacer = &self.datagrams.contact_pacer;
-        while pacer.state.lock().reception_time.is_none() {
-            sleep_until(pacer.compute_next_burst_time() - CHANNEL_CHECK_DURATION).await;
-            if pacer.is_silent() {
-                let peers = pacer.state.lock().direct_peers.clone();
-                self.check_channel(&peers).await;
-            }
-            sleep(BURST_INTERVAL / 2).await;
-        }
-    }
-
-    /// Resolves when a message to `peer` is due. Returns false if it must count as lost instead.
-    pub async fn pace_first_contact(&self, peer: NodeId) -> bool {
-        let pacer = &self.datagrams.contact_pacer;
-        if self.needs_pacing(&peer) && !pacer.is_silent() {
-            Box::pin(self.wait_for_admission(peer)).await;
-        }
-        if !(self.needs_pacing(&peer) && pacer.is_silent()) {
-            return true;
-        }
-        pacer.wait_for_burst().await;
-        if !(self.datagrams.circuit_breaker.state.lock().neighbors).contains(&peer) {
-            sleep(NEIGHBOR_LEAD_TIME).await;
-        }
-        // The messages that all boxes have accumulated would block the channel that has just come up.
-        pacer.is_silent() || !self.needs_pacing(&peer)
-    }
-
-    async fn wait_for_admission(&self, peer: NodeId) {
-        let pacer = &self.datagrams.contact_pacer;
-        pacer.state.lock().requested_peers.insert(peer);
-        pacer.wakeup.notify_one();
-        let wait_for_turn = async {
-            let _guard = pacer.queue_lock.lock().await;
-            let max_wait = pacer.state.lock().rng.random_range(TIMEOUT_RANGE);
-            let _ = timeout(max_wait, self.wait_for_fast_response(&peer)).await;
-            pacer.state.lock().admitted_peers.insert(peer);
-        };
-        let wait_for_exemption = async {
-            while self.needs_pacing(&peer) && !pacer.is_silent() {
-                sleep(PING_INTERVAL).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = wait_for_exemption => {}
-            () = wait_for_turn => {}
-        }
-    }
-
-    pub fn needs_pacing(&self, peer: &NodeId) -> bool {
-        let pacer = &self.datagrams.contact_pacer;
-        let reception_time = pacer.state.lock().reception_time;
-        // A lookup must neither wait, nor contact a further peer with a ping.
-        if reception_time.is_some_and(|time| time.elapsed() >= PACING_PERIOD)
-            || get_current_lookup().is_some()
-            || *peer == self.datagrams.local_id
-            || self.peers().get_status(peer).receive_time.is_some()
-        {
-            return false;
-        }
-        if pacer.state.lock().direct_peers.is_empty() {
-            let peers = self.directory.list_direct_peers();
-            pacer.state.lock().direct_peers = peers;
-        }
-        let (is_silent, state) = (pacer.is_silent(), pacer.state.lock());
-        let is_admitted = state.requested_peers.len() > MAX_PACED_PEER_COUNT
-            || state.admitted_peers.contains(peer);
-        !state.direct_peers.is_empty()
-            && !state.direct_peers.contains(peer)
-            && (is_silent || !is_admitted)
-    }
-
-    async fn wait_for_fast_response(&self, peer: &NodeId) {
-        let pacer = &self.datagrams.contact_pacer;
-        while self.needs_pacing(peer) && !pacer.take_credit() {
-            let interval = add_jitter(PING_INTERVAL, &mut pacer.state.lock().rng);
-            if timeout(interval, pacer.wakeup.notified()).await.is_err() {
-                self.ping_running_peer().await;
-            }
-        }
-    }
-
-    async fn ping_running_peer(&self) {
-        let pacer = &self.datagrams.contact_pacer;
-        let senders = self.peers().list_senders_since(pacer.start_time);
-        let peer = senders.choose(&mut pacer.state.lock().rng);
-        if let Some(peer) = peer {
-            let _ = self
-                .datagrams
-                .call(*peer, None, &[], 1, PING_INTERVAL)
-                .await;
-        }
+    fn was_admitted_within(&self, peer: &NodeId, period: Duration) -> bool {
+        let admission_time = self.admission_times.get(peer).copied().flatten();
+        admission_time.is_some_and(|time| time.elapsed() < period)
     }
 }

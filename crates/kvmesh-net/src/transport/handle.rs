@@ -9,6 +9,8 @@ use kvmesh_control::peers::PeerTable;
 use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_platform::{MAX_UDP_PAYLOAD_BYTES, Platform};
 use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use tokio::sync::{mpsc, watch};
 use tokio::time::Instant;
 
@@ -100,7 +102,7 @@ impl Transport {
             stream_sink,
             resumptions: Arc::new(vec![watch::Sender::new(Instant::now())].into()),
         };
-        let rng = transport.datagrams.contact_pacer.fork_rng();
+        let rng = StdRng::from_rng(&mut transport.lock_contact_pacer().rng);
         platform.spawn(transport.clone().run_silence_probes(rng));
         platform.spawn(transport.clone().ping_before_bursts());
         platform.spawn(transport.clone().receive_packets());
@@ -220,7 +222,6 @@ impl Transport {
         address: SocketAddr,
         mut schedule: IdentifySchedule,
     ) -> Option<Identification> {
-        let pacer = &self.datagrams.contact_pacer;
         if self.is_breaker_tripped() {
             let max_wait = self.compute_probe_interval() * PROBES_PER_IDENTIFICATION;
             if self.wait_for_breaker_reset(max_wait).await {
@@ -228,9 +229,9 @@ impl Transport {
                 return None;
             }
             schedule.duration = schedule.duration.min(PROBE_DURATION);
-        } else if pacer.is_silent() {
-            pacer.wait_for_burst().await;
-            if !pacer.is_silent() {
+        } else if self.is_silent() {
+            self.wait_for_burst().await;
+            if !self.is_silent() {
                 // The links get this time to recover, which makes a join needless.
                 tokio::time::sleep(schedule.duration).await;
                 return None;
@@ -239,7 +240,7 @@ impl Transport {
         }
         let identification = self.identifier.identify_peer(address, schedule).await?;
         if identification.id != self.datagrams.local_id {
-            pacer.record_datagram();
+            self.lock_contact_pacer().record_datagram();
         }
         self.suggest_address(identification.id, address);
         Some(identification)

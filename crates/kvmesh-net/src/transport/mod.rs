@@ -3,6 +3,7 @@
 mod chacha_poly;
 mod circuit_breaker;
 mod congestion;
+mod contact_pacing;
 mod datagrams;
 mod endpoint;
 mod first_contact;

@@ -90,12 +90,17 @@ impl Transport {
         let priority = permit.priority;
         self.lock_congestion_state()
             .record_request(permit, payload.len());
-        let mut may_send = self.pace_first_contact(peer).await;
+        let pace_attempt =
+            async || priority == Priority::Immediate || self.pace_first_contact(peer).await;
+        let mut may_send = pace_attempt().await;
+        // An attempt that the pacing drops is no evidence of loss.
+        let mut sent_count = 0;
         let mut attempts = FuturesUnordered::new();
         let mut progress = CallProgress::default();
         loop {
             progress.attempt_count += 1;
-            attempts.extend(may_send.then(|| send_attempt(progress.attempt_count)));
+            sent_count += u32::from(may_send);
+            attempts.extend(may_send.then(|| send_attempt(sent_count)));
             let mut responses = (&mut attempts).filter_map(std::future::ready);
             let wait_for_retry = async {
                 let step = self
@@ -109,7 +114,7 @@ impl Transport {
                         .record_request(permit, payload.len());
                 }
                 if let RetryStep::RetryAfter(_) = step {
-                    may_send = self.pace_first_contact(peer).await;
+                    may_send = pace_attempt().await;
                 }
                 step
             };

@@ -11,9 +11,9 @@ use kvmesh_platform::timing::add_jitter;
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::circuit_breaker::PING_TIMEOUT;
+use super::circuit_breaker::{BreakerExemption, PING_TIMEOUT};
 use super::handle::Transport;
 
 /// All boxes together probe 25 random members a second. Each probe costs up to two of the 70 floods
@@ -31,6 +31,33 @@ const SWEEP_BURST_COUNT: u32 = 6;
 pub(super) const CHANNEL_CHECK_DURATION: Duration = Duration::from_millis(160);
 
 impl Transport {
+    /// Whether messages to other than direct peers are dropped, because this box receives nothing.
+    pub fn is_breaker_tripped(&self) -> bool {
+        self.datagrams.circuit_breaker.is_tripped()
+    }
+
+    /// Whether the breaker is tripped, or was within `period` although a direct peer is running.
+    /// The channel has then failed, and not the peers.
+    pub fn had_channel_outage(&self, period: Duration) -> bool {
+        let is_tripped = self.is_breaker_tripped();
+        let state = self.datagrams.circuit_breaker.state.lock();
+        let was_heard = |id| self.peers().get_status(id).receive_time >= state.reset_time;
+        is_tripped
+            || (state.reset_time.is_some_and(|time| time.elapsed() < period)
+                && select_direct_peers(&state.neighbors).iter().any(was_heard))
+    }
+
+    /// For a rare operation that must find any reachable member within seconds.
+    pub fn create_breaker_exemption(&self) -> BreakerExemption {
+        self.datagrams.circuit_breaker.create_exemption()
+    }
+
+    /// Returns false if the breaker is still tripped after `max_wait`.
+    pub(super) async fn wait_for_breaker_reset(&self, max_wait: Duration) -> bool {
+        let reset = self.datagrams.circuit_breaker.reset_wakeup.notified();
+        !self.is_breaker_tripped() || timeout(max_wait, reset).await.is_ok()
+    }
+
     pub(super) async fn run_silence_probes(self, mut rng: StdRng) {
         let breaker = &self.datagrams.circuit_breaker;
         let mut sweep_rng = StdRng::from_rng(&mut rng);

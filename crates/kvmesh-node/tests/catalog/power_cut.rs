@@ -2,11 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kvmesh_core::identity::KeyPair;
 use kvmesh_sim::{HwmpConfig, LinkConfig, LinkFault, run_simulation};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::SliceRandom;
+use tokio::time::{Instant, sleep};
 
 use crate::cluster::{Cluster, PROMISED_DELAY_S, create_operator, sleep_seconds};
 
@@ -56,6 +60,47 @@ fn catalogs_are_current_after_a_power_cut_with_late_radios_or_path_discovery() {
         (cluster.network).enable_path_discovery(HwmpConfig::PRESCRIBED);
         check_recovery(&mut cluster, 0).await;
         check_recovery(&mut cluster, 12).await;
+    });
+}
+
+/// Most floods look for neighbors that have yet to boot, or stay off.
+#[test]
+fn staggered_boots_with_dead_boxes_cause_few_path_discoveries() {
+    run_simulation(async {
+        let mut cluster = start_cluster().await;
+        (cluster.network).enable_path_discovery(HwmpConfig::PRESCRIBED);
+        (0..BOX_COUNT).for_each(|index| cluster.network.power_off_node(index));
+        sleep_seconds(10).await;
+        let mut boxes = Vec::from_iter(1..BOX_COUNT);
+        boxes.shuffle(&mut StdRng::seed_from_u64(1));
+        boxes.truncate(BOX_COUNT - BOX_COUNT / 20 - 1);
+        boxes.push(0);
+        cluster.network.take_counters();
+        for index in &boxes {
+            cluster.start_nodes([*index]).await;
+            sleep(Duration::from_secs(30) / boxes.len() as u32).await;
+        }
+        sleep_seconds(PROMISED_DELAY_S).await;
+        for index in &boxes {
+            let mut holders = cluster.list_neighbors(*index);
+            holders.retain(|holder| boxes.contains(holder));
+            for holder in holders {
+                let key = cluster.nodes[holder].store.list_blocks()[0].id.key;
+                assert!(
+                    cluster.is_in_catalog(*index, holder, &key),
+                    "box {index} lacks the block of {holder}"
+                );
+            }
+        }
+        let boot_flood_count = cluster.network.take_counters().path_floods;
+        sleep_seconds(30).await;
+        cluster.network.take_counters();
+        sleep_seconds(60).await;
+        let later_flood_count = cluster.network.take_counters().path_floods;
+        println!("flood counts are {boot_flood_count} and {later_flood_count}");
+        // Per minute, 7 floods of each of 600 boxes fill the channel.
+        assert!(boot_flood_count < 12 * BOX_COUNT as u64);
+        assert!(later_flood_count < 5 * BOX_COUNT as u64);
     });
 }
 

@@ -17,6 +17,7 @@ use super::state::{
     IncomingHandshake, MESSAGE_LIFETIME, Message, OutgoingHandshake, Received, Session,
     SessionTable,
 };
+use crate::transport::first_contact::BOOT_PERIOD;
 use crate::transport::message::{is_between_neighbors, is_idempotent};
 use crate::transport::noise::{HANDSHAKE_OVERHEAD_BYTES, SessionId};
 use crate::transport::packet::take_array;
@@ -31,7 +32,7 @@ const MAX_SESSIONS_PER_PEER: usize = MAX_HANDSHAKES_PER_PEER;
 const HANDSHAKE_LIFETIME: Duration = Duration::from_secs(30);
 const ATTEMPTS_WITHOUT_CREDENTIAL: usize = 2;
 /// An upper bound on a repeated handshake packet, less its credential and its message.
-const MAX_HANDSHAKE_HEADER_BYTES: usize = 3 + 4 + 32 + HANDSHAKE_OVERHEAD_BYTES + 27;
+const MAX_HANDSHAKE_HEADER_BYTES: usize = 3 + 4 + 32 + HANDSHAKE_OVERHEAD_BYTES + 28;
 
 /// The encrypted payload of either handshake message.
 #[derive(Serialize, Deserialize)]
@@ -43,6 +44,8 @@ struct HandshakePayload {
     sequence: u32,
     credential: Bytes,
     is_credential_requested: bool,
+    /// Whether the sender started within [`BOOT_PERIOD`].
+    is_booting: bool,
     /// That of an initiation has the sender's lowest version.
     message: Option<Message>,
 }
@@ -81,6 +84,7 @@ impl SessionTable {
             sequence: entry.allocate_sequence(),
             credential,
             is_credential_requested,
+            is_booting: self.start_time.elapsed() < BOOT_PERIOD,
             message,
         });
         let mut ciphertext = vec![0; payload.len() + HANDSHAKE_OVERHEAD_BYTES];
@@ -231,6 +235,7 @@ impl SessionTable {
             peer,
             plaintext,
             is_response_deferred: false,
+            is_peer_booting: Some(payload.is_booting),
         })
     }
 

@@ -90,6 +90,8 @@ pub struct Received {
     pub plaintext: Option<Bytes>,
     /// The caller must call [`SessionTable::respond_to_handshake`] soon.
     pub is_response_deferred: bool,
+    /// Only a handshake tells.
+    pub is_peer_booting: Option<bool>,
 }
 
 pub struct SessionTable {

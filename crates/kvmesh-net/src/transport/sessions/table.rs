@@ -263,6 +263,7 @@ impl SessionTable {
             peer,
             plaintext: Some(plaintext.into()),
             is_response_deferred: false,
+            is_peer_booting: None,
         })
     }
 

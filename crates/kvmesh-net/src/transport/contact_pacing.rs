@@ -1,0 +1,129 @@
+//! Makes the messages of a starting box wait for their [admission](super::first_contact), and pings
+//! for the responses that it needs.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use kvmesh_core::identity::NodeId;
+use kvmesh_platform::lookup_scope::get_current_lookup;
+use kvmesh_platform::timing::add_jitter;
+use parking_lot::MutexGuard;
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::first_contact::{BURST_INTERVAL, ContactPacer};
+use super::handle::Transport;
+use super::silence_probes::CHANNEL_CHECK_DURATION;
+
+const PING_INTERVAL: Duration = Duration::from_millis(750);
+/// The wait for a fast response, per peer. Peers that timed out together would block a full channel.
+const TIMEOUT_RANGE: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(18);
+/// Within a burst. A radio discovers one path a second, so those to the neighbors must come first.
+const NEIGHBOR_LEAD_TIME: Duration = Duration::from_millis(2);
+
+impl Transport {
+    /// Resolves when a message to `peer` is due. Returns false if it must count as lost instead.
+    pub async fn pace_first_contact(&self, peer: NodeId) -> bool {
+        if self.needs_pacing(&peer) && !self.is_silent() {
+            if !self.lock_contact_pacer().request_admission(peer) {
+                return false;
+            }
+            Box::pin(self.wait_for_admission(peer)).await;
+        }
+        if !(self.needs_pacing(&peer) && self.is_silent()) {
+            return true;
+        }
+        self.wait_for_burst().await;
+        if !self.datagrams.circuit_breaker.is_neighbor(&peer) {
+            sleep(NEIGHBOR_LEAD_TIME).await;
+        }
+        // The messages that all boxes have accumulated would block the channel that has just come up.
+        self.is_silent() || !self.needs_pacing(&peer)
+    }
+
+    pub fn needs_pacing(&self, peer: &NodeId) -> bool {
+        // A lookup must neither wait, nor contact a further peer with a ping.
+        if !self.lock_contact_pacer().is_pacing()
+            || get_current_lookup().is_some()
+            || *peer == self.datagrams.local_id
+            || self.peers().get_status(peer).receive_time.is_some()
+        {
+            return false;
+        }
+        if self.lock_contact_pacer().direct_peers.is_empty() {
+            let peers = self.directory.list_direct_peers();
+            self.lock_contact_pacer().direct_peers = peers;
+        }
+        self.lock_contact_pacer().needs_admission(peer)
+    }
+
+    pub(super) fn lock_contact_pacer(&self) -> MutexGuard<'_, ContactPacer> {
+        self.datagrams.contact_pacer.lock()
+    }
+
+    /// Whether this box of a large mesh has heard nobody in the seconds since its start.
+    pub(super) fn is_silent(&self) -> bool {
+        self.lock_contact_pacer().is_silent()
+    }
+
+    /// Resolves at the next burst, or soon after the silence ends.
+    pub(super) async fn wait_for_burst(&self) {
+        let deadline = self.lock_contact_pacer().compute_next_burst_time();
+        while self.is_silent() && Instant::now() < deadline {
+            sleep(PING_INTERVAL.min(deadline - Instant::now())).await;
+        }
+    }
+
+    /// If the radios have just come up, a response prevents the burst.
+    pub(super) async fn ping_before_bursts(self) {
+        while self.lock_contact_pacer().reception_time.is_none() {
+            let burst_time = self.lock_contact_pacer().compute_next_burst_time();
+            sleep_until(burst_time - CHANNEL_CHECK_DURATION).await;
+            if self.is_silent() {
+                let peers = self.lock_contact_pacer().direct_peers.clone();
+                self.check_channel(&peers).await;
+            }
+            sleep(BURST_INTERVAL / 2).await;
+        }
+    }
+
+    async fn wait_for_admission(&self, peer: NodeId) {
+        self.datagrams.admission_wakeup.notify_one();
+        let wait_for_turn = async {
+            let _guard = self.datagrams.admission_lock.lock().await;
+            let max_wait = self.lock_contact_pacer().rng.random_range(TIMEOUT_RANGE);
+            let _ = timeout(max_wait, self.wait_for_fast_response(&peer)).await;
+            self.lock_contact_pacer().admit_peer(peer);
+        };
+        let wait_for_exemption = async {
+            while self.needs_pacing(&peer) && !self.is_silent() {
+                sleep(PING_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_exemption => {}
+            () = wait_for_turn => {}
+        }
+    }
+
+    async fn wait_for_fast_response(&self, peer: &NodeId) {
+        while self.needs_pacing(peer) && !self.lock_contact_pacer().take_credit() {
+            let interval = add_jitter(PING_INTERVAL, &mut self.lock_contact_pacer().rng);
+            let wakeup = self.datagrams.admission_wakeup.notified();
+            if timeout(interval, wakeup).await.is_err() {
+                self.ping_running_peer().await;
+            }
+        }
+    }
+
+    async fn ping_running_peer(&self) {
+        let start_time = self.lock_contact_pacer().start_time;
+        let senders = self.peers().list_senders_since(start_time);
+        let peer = senders.choose(&mut self.lock_contact_pacer().rng);
+        if let Some(peer) = peer {
+            self.time_ping(*peer, PING_INTERVAL).await;
+        }
+    }
+}
