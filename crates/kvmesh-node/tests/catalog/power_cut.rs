@@ -184,8 +184,7 @@ fn starting_box_contacts_its_last_running_neighbors_in_time_despite_loss() {
 }
 
 #[test]
-#[should_panic(expected = "condition is false after 18 s")]
-fn known_issue_starting_box_soon_contacts_its_last_running_neighbors_despite_loss() {
+fn starting_box_soon_contacts_its_last_running_neighbors_despite_loss() {
     check_last_running_neighbors(LinkConfig::building(BOX_COUNT), 18);
 }
 
