@@ -14,7 +14,7 @@ use crate::transport::{CallProgress, Priority, RetryStep, Service};
 /// How long the response to the first attempt of an urgent call is accepted.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(24);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct CallPolicy {
     priority: Priority,
     attempt_count: u32,
@@ -28,6 +28,8 @@ impl CallPolicy {
     pub const READ: Self = Self::new(Priority::Immediate, 5, 1000, 1000);
     /// The same for a member that is replaced if it is silent. A path of 14 hops loses four round trips in ten.
     pub const PROBE: Self = Self::new(Priority::Immediate, 12, 350, 350);
+    /// The same while hundreds of boxes may be reading. Most of them get no response that shows the delay.
+    const POWER_CUT_READ: Self = Self::new(Priority::Immediate, 5, 2000, 4000);
     /// The same for a read that no request waits for.
     pub const BACKGROUND_READ: Self = Self::new(Priority::Deadline, 4, 1000, 2000);
     /// Its further requests. The peer has just responded, so its silence is loss.
@@ -85,9 +87,13 @@ impl Log {
     ) -> Option<T> {
         let transport = self.transport();
         let payload = encode(request);
+        let get_policy = || match policy == CallPolicy::READ && transport.follows_power_cut() {
+            true => CallPolicy::POWER_CUT_READ,
+            false => policy,
+        };
         let call_with_retries = async || {
             let permit = transport.acquire_permit(Some(&peer), policy.priority).await;
-            let choose_step = |progress| policy.choose_step(progress);
+            let choose_step = |progress| get_policy().choose_step(progress);
             let call =
                 transport.call_with_retries(peer, Service::Log, &payload, permit, choose_step);
             Some(call.await?.payload)
@@ -101,6 +107,7 @@ impl Log {
         let retries = async {
             let interval = policy.min_interval.max(transport.get_loss_timeout(&peer));
             sleep(interval).await;
+            sleep(get_policy().min_interval.saturating_sub(interval)).await;
             call_with_retries().await
         };
         let response = tokio::select! {

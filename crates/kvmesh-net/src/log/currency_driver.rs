@@ -39,6 +39,10 @@ pub(crate) struct CurrencyDriver {
 impl CurrencyDriver {
     pub async fn run(self) {
         let monitor = &self.log.inner.currency;
+        let quorum_members = self.log.get_active_sets().collect_members();
+        if quorum_members.contains(&self.log.local_id()) {
+            (self.log.inner.platform).spawn(self.log.transport().clone().announce_path());
+        }
         let mut running_read = None;
         let mut task = OptionFuture::default();
         loop {

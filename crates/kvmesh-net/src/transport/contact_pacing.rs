@@ -12,7 +12,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::first_contact::{BURST_INTERVAL, ContactPacer};
+use super::first_contact::{BOOT_PERIOD, BURST_INTERVAL, ContactPacer};
 use super::handle::Transport;
 use super::silence_probes::CHANNEL_CHECK_DURATION;
 
@@ -21,6 +21,8 @@ const PING_INTERVAL: Duration = Duration::from_millis(750);
 const TIMEOUT_RANGE: Range<Duration> = Duration::from_secs(4)..Duration::from_secs(18);
 /// Within a burst. A radio discovers one path a second, so those to the neighbors must come first.
 const NEIGHBOR_LEAD_TIME: Duration = Duration::from_millis(2);
+/// The time in which a path discovery fails.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(3);
 
 impl Transport {
     /// Resolves when a message to `peer` is due. Returns false if it must count as lost instead.
@@ -51,11 +53,43 @@ impl Transport {
         {
             return false;
         }
+        self.load_direct_peers();
+        self.lock_contact_pacer().needs_admission(peer)
+    }
+
+    /// Whether this box of a large mesh has just booted together with its direct peers.
+    pub fn follows_power_cut(&self) -> bool {
+        self.load_direct_peers();
+        let pacer = self.lock_contact_pacer();
+        pacer.is_pacing() && pacer.are_direct_peers_booting() == Some(true)
+    }
+
+    /// For a box that many others will contact after a power cut. Under 802.11s, a packet to a
+    /// member that is off floods the mesh, which teaches all running radios the path to this box.
+    /// Each of them would otherwise need a flood of its own, and a second of its radio's time.
+    pub async fn announce_path(self) {
+        let mut target = None;
+        while self.lock_contact_pacer().start_time.elapsed() < BOOT_PERIOD {
+            let next_time = Instant::now() + ANNOUNCEMENT_INTERVAL;
+            if self.follows_power_cut() {
+                let members = self.directory.list_other_members();
+                target = target.or(members.choose(&mut self.lock_contact_pacer().rng).copied());
+                if let Some(peer) = target
+                    && self.time_ping(peer, ANNOUNCEMENT_INTERVAL).await.is_some()
+                {
+                    target = None;
+                }
+            }
+            sleep_until(next_time).await;
+        }
+    }
+
+    /// The directory lists none until the neighbors are loaded.
+    fn load_direct_peers(&self) {
         if self.lock_contact_pacer().direct_peers.is_empty() {
             let peers = self.directory.list_direct_peers();
             self.lock_contact_pacer().direct_peers = peers;
         }
-        self.lock_contact_pacer().needs_admission(peer)
     }
 
     pub(super) fn lock_contact_pacer(&self) -> MutexGuard<'_, ContactPacer> {

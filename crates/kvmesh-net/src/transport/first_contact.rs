@@ -112,7 +112,7 @@ impl ContactPacer {
     }
 
     /// Of those that this box has heard. `None` before the first.
-    fn are_direct_peers_booting(&self) -> Option<bool> {
+    pub fn are_direct_peers_booting(&self) -> Option<bool> {
         let flags = self
             .direct_peers
             .iter()
