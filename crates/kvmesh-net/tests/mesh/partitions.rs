@@ -138,7 +138,8 @@ fn peer_sampling_of_an_isolated_box_asks_all_members_within_15_s() {
         let asked_boxes = Arc::new(Mutex::new(BTreeSet::new()));
         let destinations = asked_boxes.clone();
         cluster.network.set_packet_filter(move |packet| {
-            if packet.source == 0 {
+            // Its own address is the join address, which its quorum read asks at a random time.
+            if packet.source == 0 && packet.destination != 0 {
                 destinations.lock().insert(packet.destination);
             }
             packet.source != 0
