@@ -19,6 +19,8 @@ use crate::pull::{PullSource, download_listing, fetch_items};
 const MAX_PASS_COUNT: usize = 3;
 /// How long a pull waits for the blobs of a few imported entries, while a holder responds.
 const IMPORT_TIMEOUT: Duration = Duration::from_secs(600);
+/// How long a merge waits for another one's download, which may be slow or withheld.
+const SHARED_DOWNLOAD_TIMEOUT: Duration = Duration::from_millis(300);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The log of one peer.
@@ -169,6 +171,13 @@ impl Log {
                 .request_listing(peer, IdRange::default(), root_policy)
                 .await?;
             let (state, summary) = (root.state, root.summary.clone());
+            // A read finds the same entries at most members, and one download suffices.
+            let _guard = if policy.is_urgent() && root.listing.is_some() {
+                let max_wait = SHARED_DOWNLOAD_TIMEOUT + self.transport().get_loss_timeout(&peer);
+                (timeout(max_wait, self.inner.merges.download_lock.lock()).await).ok()
+            } else {
+                None
+            };
             let is_covered = self.lock_replica().machine.has_had_digest(&summary.digest);
             let mut source = EntrySource {
                 log: self,
