@@ -6,7 +6,7 @@ use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::sync::Request;
 use serde::de::DeserializeOwned;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 
 use super::handle::Log;
 use crate::transport::{CallProgress, Priority, RetryStep, Service};
@@ -105,9 +105,15 @@ impl Log {
         // After a power cut, the retries of hundreds of boxes would otherwise sustain the overload.
         let first_attempt = transport.call(peer, Service::Log, &payload, 1, RESPONSE_TIMEOUT);
         let retries = async {
-            let interval = policy.min_interval.max(transport.get_loss_timeout(&peer));
-            sleep(interval).await;
-            sleep(get_policy().min_interval.saturating_sub(interval)).await;
+            // The responses of other members show the delay only during this wait.
+            let start_time = Instant::now();
+            loop {
+                let interval = (get_policy().min_interval).max(transport.get_loss_timeout(&peer));
+                if start_time.elapsed() >= interval {
+                    break;
+                }
+                sleep_until(start_time + interval).await;
+            }
             call_with_retries().await
         };
         let response = tokio::select! {
