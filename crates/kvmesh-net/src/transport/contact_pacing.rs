@@ -154,7 +154,12 @@ impl Transport {
 
     async fn ping_running_peer(&self) {
         let start_time = self.lock_contact_pacer().start_time;
-        let senders = self.peers().list_senders_since(start_time);
+        let mut senders = self.peers().list_senders_since(start_time);
+        let direct_peers = self.lock_contact_pacer().direct_peers.clone();
+        // The others are often quorum members, which all boxes would ping.
+        if senders.iter().any(|id| direct_peers.contains(id)) {
+            senders.retain(|id| direct_peers.contains(id));
+        }
         let peer = senders.choose(&mut self.lock_contact_pacer().rng);
         if let Some(peer) = peer {
             self.time_ping(*peer, PING_INTERVAL).await;

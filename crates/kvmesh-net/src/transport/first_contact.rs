@@ -21,6 +21,9 @@ const MAX_PACED_PEER_COUNT: usize = 48;
 const RESPONSE_LIFETIME: Duration = Duration::from_millis(50);
 /// A box counts as booting for this long, which covers the boots after one power cut.
 pub(super) const BOOT_PERIOD: Duration = Duration::from_secs(60);
+/// Afterwards no [`AdmissionRule::hold_time`] applies. A box in a corner has a dozen neighbors out of
+/// range, and needs the rest of the catalogs' 30 s for them.
+const HOLD_PERIOD: Duration = Duration::from_secs(18);
 /// A discovery takes 3 s to fail, and the packets of that time share its floods.
 const ADMISSION_LIFETIME: Duration = Duration::from_millis(2500);
 /// Between two admissions of one peer, once a response has been slow. A peer that boots later
@@ -141,7 +144,8 @@ impl ContactPacer {
             self.slow_response_time = Some(now);
             return false;
         }
-        if (self.slow_response_time).is_some_and(|time| now - time < rule.hold_time) {
+        let is_held = (self.slow_response_time).is_some_and(|time| now - time < rule.hold_time);
+        if is_held && now - reception_time < HOLD_PERIOD {
             return false;
         }
         let free_period = now - self.slow_response_time.unwrap_or(reception_time);
