@@ -120,6 +120,13 @@ struct Source {
     retry_time: Option<Instant>,
 }
 
+impl Source {
+    fn compute_response_timeout(&self) -> Duration {
+        let timeout = 3 * self.round_trip_time.unwrap_or(INITIAL_ROUND_TRIP_TIME);
+        timeout.clamp(MIN_RESPONSE_TIMEOUT, MAX_RESPONSE_TIMEOUT)
+    }
+}
+
 struct Query {
     blob: BlobRef,
     awaited_indices: Vec<u8>,
@@ -415,8 +422,7 @@ impl BlobDownloads {
             return false;
         }
         let source = self.sources.entry(query.peer).or_default();
-        let timeout = 3 * source.round_trip_time.unwrap_or(INITIAL_ROUND_TRIP_TIME);
-        let timeout = timeout.clamp(MIN_RESPONSE_TIMEOUT, MAX_RESPONSE_TIMEOUT);
+        let timeout = source.compute_response_timeout();
         if let Some(query) = &mut source.query {
             query.send_time = now;
             query.deadline = Some(now + timeout.max(loss_timeout));
@@ -443,8 +449,14 @@ impl BlobDownloads {
         }
     }
 
-    /// The query is repeated after its timeout, like a lost one.
+    /// The query is repeated like a lost one, but no response can still be in a queue.
     pub fn handle_withheld(&mut self, blob: &BlobRef, now: Instant) {
+        for source in self.sources.values_mut() {
+            let timeout = source.compute_response_timeout();
+            if let Some(query) = source.query.as_mut().filter(|query| query.blob == *blob) {
+                query.deadline = (query.deadline).min(Some(query.send_time + timeout));
+            }
+        }
         if let Some(download) = self.downloads.get_mut(blob) {
             download.offer_time = now;
         }
