@@ -227,6 +227,12 @@ impl BlobDownloads {
     }
 
     pub fn expedite_blob(&mut self, blob: &BlobRef) {
+        if (self.downloads.get(blob)).is_some_and(|download| !download.is_expedited) {
+            // An unsent query may wait for the permit of its lower priority for seconds.
+            for source in self.sources.values_mut() {
+                (source.query).take_if(|query| query.blob == *blob && query.deadline.is_none());
+            }
+        }
         if let Some(download) = self.downloads.get_mut(blob) {
             download.is_expedited = true;
         }
