@@ -41,6 +41,10 @@ Replacing or revoking an ordinary box adds no entry while its zone's gateways re
 | Simulator | 1.01 / 24.61 / 25.27 s | 212 | 0 |
 | Real processes | 1.01 / 24.61 / 25.29 s | 204 | 0 |
 
+`large-site` scaled to 1,000 boxes in two zones, seed 101, with a SmolLM2-135M profile of 119 tokens/s, in one simulation: 1,375 prompts without a violation, TTFT p50 / p95 / p99 of 0.42 / 0.95 / 2.46 s, and excess of 0.04 / 0.60 / **1.69 s**, which misses the target of 1 s.
+Control airtime was 1.2 %, and 2.7 % in the worst five minutes. All 14 slowest prompts had to compute or fetch a template that other boxes use, and four of them one that only one other box uses.
+The cause was not traced. Each zone learns a template's demand by itself, which may be one. The estate of 5,000 has not been run with real zones.
+
 ## What failed
 
 - The first 200 seeds of `fuzz --estate` had 11 failures. One was [the product's](bugs/P145-entry-with-a-lost-text.md), and ten [the checker's](bugs/X146-checker-ignored-zones.md).
