@@ -64,6 +64,7 @@ Each file records one design decision: the problem, every option with its number
 - [Link estimates from delivered bytes](link-estimates.md)
 - [Link-layer retries and aggregation](link-layer.md)
 - [802.11s path discovery](path-discovery.md)
+- [Path discoveries after a power cut](boot-path-discovery.md)
 - [Path MTU](path-mtu.md)
 - [Joins over very lossy paths](lossy-joins.md)
 - [A power cut that changes all addresses but one](renumbering.md)

@@ -1,6 +1,6 @@
 # H44: Under 802.11s, boxes that boot over 30 s can block the channel for minutes
 
-**Open.** A model found it in the simulator, while it measured the [quorum read](../quorum-reads.md). 0.7.0 has it too. [H20](H20-power-cut-under-hwmp.md) was checked only with starts within 8 s.
+**Partly fixed.** A model found it in the simulator, while it measured the [quorum read](../quorum-reads.md). 0.7.0 has it too. [H20](H20-power-cut-under-hwmp.md) was checked only with starts within 8 s.
 
 **How it shows.** 597 of 600 boxes start at uniform times within 30 s. From the 9th second on, their first contacts ask for 80 to 150 floods a second, of the 70 that fill the channel.
 In most runs the backlog is gone 35 to 55 s after the power returns. In the others, nothing is delivered from about 25 s on, and the floods rise above 250 a second after 45 s.
@@ -11,11 +11,10 @@ In most runs the backlog is gone 35 to 55 s after the power returns. In the othe
 | With the log, no requests | 6 | 1 |
 | With the log and requests; reads unpaced, behind a fast response, and paced | 7, 3 and 5 | 2, 1 and 0 |
 
-**Likely cause,** not traced. A first contact with a neighbor that has yet to boot floods twice, and teaches nobody a path to it. A box that starts into the resulting backlog hears nobody for 13 s, takes that for a partition, and [asks all members](H33-late-radios-under-hwmp.md).
-The rise begins 13 to 25 s after the last starts, which fits.
+**Cause.** Retries and pings to neighbors that are out of radio range and off. [The journal entry](../boot-path-discovery.md) has the trace, the fix and its figures.
 
-**Tried.** Making quorum reads wait for a fast response of a direct peer: one of three runs still collapsed. The reads are not the cause, but these few runs do not exclude that unpaced ones make it likelier.
+**Wrong guess.** That boxes took the backlog for a partition, and asked all members. That only follows in the worst runs.
 
-**Not tried.** A longer silence before the search of all members, which would miss the 30 s in which a box behind dead neighbors must catch up. The model's queue of discoveries is unbounded, while that of Linux holds 64, so a real collapse may end after about two minutes.
+**Open.** The channel is nearly full from 15 to 40 s after the power returns, and may stay full if a fifth of the boxes stay off.
 
-**Test.** `staggered_power_cut.workload.jsonl` has two late catalogs, but does not collapse.
+**Tests.** `staggered_boots_with_dead_boxes_cause_few_path_discoveries` has 200 boxes. `staggered_power_cut.workload.jsonl` has three dead boxes, and was not run again; the open case needs one with 120.

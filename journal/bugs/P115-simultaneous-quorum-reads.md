@@ -7,7 +7,7 @@ With 1.25 requests a second and starts over 30 s, the median does not wait.
 
 **Cause.** Each box asks 15 distant members, and repeats that every second. The responses queue behind the retries.
 
-**Tried.** Seed 1, one run each. Only the first is in the code.
+**Tried.** Seed 1, one run each. None of these is in the code.
 
 | Change | Wait: median / max (s) |
 | --- | --- |
@@ -19,5 +19,12 @@ With 1.25 requests a second and starts over 30 s, the median does not wait.
 | Permits of `Priority::DistantExpedited` | 60 / 60. The reads starve |
 
 The backoff ends the overload, and is the likely fix. It was not kept, because `boxes_that_start_behind_a_late_uplink_wait_for_it` failed with it, and it still misses 30 s.
+
+**Later changes,** with which the test has not been run:
+
+- Retries are no longer paced, which delayed ordinary reads [under 802.11s](../boot-path-discovery.md). They are 2 to 4 s apart after a power cut, and the first follows the delay that is measured while it waits.
+- A read downloads a missed entry from one member instead of all.
+- A text's download that a request expedites replaces a query that is waiting for a permit of low priority, and repeats a withheld query sooner. With 200 boxes on one channel, the first took the longest wait from 10.9 s to between 2.2 and 4.9 s.
+  With 30 boxes, the second took it from between 1.1 and 1.3 s to 0.5 s.
 
 **Test.** `known_issue_requests_to_all_boxes_of_a_building_after_a_power_cut_get_the_new_text`.
