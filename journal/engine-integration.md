@@ -37,9 +37,25 @@
 | SmolLM2-135M | 0.36 | 119 | 0.34 | 3,301 |
 | granite-4.0-350m Q8_0 | 0.81 | 53 | 0.50 | 5,312 |
 | granite-4.0-350m Q5_0, twice | 1.03, 1.03 | 41 | 0.40, 0.36 | 5,427 |
+| The same after its kernels were improved, with the reference at 227 tokens/s | 0.90 | 48 | 0.38 | 5,427 |
 
 A first series at the lower load gave 90, 41 and 25 tokens/s. Its kernels had debug assertions and overflow checks, so the share of the load in that difference is unknown. Measure again on an idle machine.
 The profile of `f16` state was removed, because no box has that size any more.
+
+## granite in 512 MB
+
+`bench measure memory --memory-mb 427` with Q5_0 weights and 4,096 tokens, one run of a dev build each. The figures are peak RSS less the program's 45 MB of file pages. Weights take 242 MB, the state 62, its coded form 22 and the vocabulary about 25.
+
+| Cumulative change | Full context | Concurrent fetches | All stages |
+| --- | --- | --- | --- |
+| None | 388 | 426 | Not recorded |
+| One malloc arena, slices from `mmap`, and no copy of the logits | 390 | 413 | 416 |
+| Exported blocks share the engine's coded slices | 373 | 408 | 419 |
+| All three buffers halved | 374 | 393 | 393 |
+| **The fetch buffer whole again** | 373 | 402 | **404** |
+
+Halving the fetch buffer was a mistake that only the benchmark's token counts showed: each prompt fetched 1,160 tokens instead of 2,300. A prompt fetches from its end and can import nothing until its computation meets that state,
+so the buffer bounds the whole fetch. Fetching in windows from the front would lift that limit, and was not built. The buffers of a larger box were not measured again, so `BUFFER_BYTES` is still that of 0.7.0.
 
 ## Across versions and CPUs
 

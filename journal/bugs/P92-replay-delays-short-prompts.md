@@ -12,6 +12,6 @@ But if the commands continued, the answer took 3,402 s instead of 269, and a com
 A fix needs more memory, which H21 lacks, or a smaller form of the state.
 
 **Fix.** With kvmesh's own backend, an answer's state equals a prefill's. So a suspension treats the prompt and its answer as one conversation: the blocks that the snapshot omits go to the
-memory tier in coded form, which holds a whole context in 12 MiB, and are imported again. A model that the backend rejects still replays its tokens, because its generated state is not reproducible in a batch.
+memory tier in coded form, and are imported again, or else computed in batches. A model that the backend rejects still replays its tokens, because its generated state is not reproducible in a batch.
 
 **Test.** `commands_interrupt_an_unread_answer_that_exceeds_a_snapshot`. With the same engine profile and without the change, a command waits 3.4 s.
