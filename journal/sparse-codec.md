@@ -72,4 +72,58 @@ The table has the KL divergence from uncoded state on four tuning cases, with Sm
 The changes within a row were not measured separately. The first port gave layers 11 to 13 a third to a seventh of their Fisher weight; we suspect that a small model's text at temperature 1 hardly depends
 on its context. The last row is further from the Fisher matrices than the one before, and better: they were computed with a token's neighbors rounded too.
 
-With 0.0025, granite had 4,765 bytes and a divergence of 0.0235 on the tool list (control: 0.0096). The command therefore refines the step until its own check is within 0.004 of the control.
+With 0.0025, granite had 4,765 bytes and a divergence of 0.0235 on the tool list (control: 0.0096). The command therefore refines the step until its own check is within 0.004 of the control. That took granite from 0.0025 to 0.0015.
+
+On four shared cores with VNNI, SmolLM2-135M took 171 s (6.6 CPU-minutes), and granite's Q8_0 file 295 s (14.4). Larger models and AVX2 were not timed.
+Generating the text takes about a third of that, one token at a time, so a model of a billion weights will probably exceed ten minutes.
+
+Tests store the digests of three generated models' calibrations, and of a fit to synthetic state with its records. The latter was equal with 1 and 3 threads, and under QEMU as a Cortex-A53 and a Cortex-A76.
+The calibration of a trained model was not repeated with another instruction set.
+
+## Restoring
+
+`kvmesh-lab calibrate`, with AVX2, at a load average of about 80. A box reads the next block while it decodes one, so the card adds only the first block's read: 0.04 s, or 0.07 s for granite.
+Verifying and decrypting a block are not included.
+
+| Model | Bytes per token | Import on the box (ms per token) | The card's read (ms per token) |
+| --- | --- | --- | --- |
+| SmolLM2-135M | 3,301 | 0.29 and 0.34 | 0.17 |
+| granite-4.0-350m, Q5_0 | 5,427 | 0.38 and 0.40 | 0.27 |
+
+The simulator, with 600 boxes, the airtime budget, 101 tokens/s and one seed each. Only the two codec figures of the profile differ. `faults-default-cache` was not compared.
+
+| Excess TTFT, p95 / p99 (s) | `default-cache` | `peak`, with 48 MB |
+| --- | --- | --- |
+| The old format: 2,833 bytes, 0.88 ms | 1.30 / 1.55 | 4.13 / 5.72 |
+| The new one: 3,400 bytes, 0.30 ms | 0.54 / 0.68 | 4.82 / 5.94 |
+
+**With a small cache, the larger state costs more than the faster restore gains.** A denser predictor would suit such boxes.
+
+## Quality
+
+`python3 -m bench measure state-quality --recall-cases 120`, on the held-out set, which chose nothing here. The samples are the cases that had finished at a fixed time, in their fixed order.
+The control is in parentheses, and recall is that of uncoded state.
+
+| SmolLM2-135M | Bytes per token | KL | Highest KL | Facts | Recall (%) | Change (points) |
+| --- | --- | --- | --- | --- | --- | --- |
+| English | 3,384 | 0.0107 (0.0057) | 0.0133 (0.0066) | | | |
+| Code | 3,447 | 0.0099 (0.0055) | | | | |
+| Other Latin scripts | 3,451 | 0.0105 (0.0071) | 0.0127 (0.0076) | | | |
+| Non-Latin scripts | 3,581 | 0.0085 (0.0054) | 0.0099 (0.0059) | | | |
+| Facts | 3,300 | 0.0065 (0.0037) | | 2,208 | 67.3 | **-1.4 ± 1.0** (+0.2 ± 1.1) |
+| Tools | 2,993 | 0.0083 (0.0055) | | 2,392 | 27.4 | -0.3 ± 1.0 (-0.3 ± 0.9) |
+
+| granite-4.0-350m, Q5_0, with the Q8_0 file's calibration | Bytes per token | KL | Highest KL | Facts | Recall (%) | Change (points) |
+| --- | --- | --- | --- | --- | --- | --- |
+| English | 5,693 | 0.0688 (0.0527) | 0.1752 (0.1349) | | | |
+| Code | 5,661 | 0.0087 (0.0062) | | | | |
+| Other Latin scripts | 5,694 | 0.0147 (0.0115) | 0.0222 (0.0171) | | | |
+| Non-Latin scripts | 5,717 | 0.0115 (0.0089) | 0.0141 (0.0115) | | | |
+| Facts | 5,644 | 0.0065 (0.0047) | | 1,056 | 93.6 | +0.6 ± 1.1 (+0.4 ± 0.8) |
+| Tools | 5,486 | 0.0183 (0.0140) | | 1,144 | 84.8 | -0.3 ± 1.5 (-2.1 ± 1.3) |
+
+**SmolLM2-135M misses the aim for facts:** the interval excludes 0. With coded state it recalls 65.9 % of them and 27.1 % of the tools. [The old engine and format](state-codec.md#quality) had 67.1 and 27.4 %, on
+more cases of the same series. The intervals may be too narrow, since that of granite's control excludes 0 too, but we count it as a loss. The calibration's probes quote text, and none asks for a fact;
+such probes are the next thing to try. A finer step has little room under 3,600 bytes.
+
+Two texts exceed the aims for size: Korean has 3,605 bytes with SmolLM2-135M, and the GFDL 6,039 with granite. That license also has granite's highest divergence, with the control too. The other two English texts have 0.011 (0.007 and 0.008).
