@@ -8,6 +8,9 @@ use kvmesh_clients::{ClientProfile, DerivationOptions, Recording, derive_profile
 use serde::Deserialize;
 use serde_json::json;
 
+/// A profile's size is limited in bytes, and real definitions have about three bytes per token.
+const TOOL_WORD_LETTERS: usize = 2;
+
 /// Each element is the ID of a text. That of a tool is also its name.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -44,8 +47,10 @@ impl ClientRecord {
             .map(|id| get_text(id))
             .try_collect()?;
         let create_tool = |id: &String| {
+            let mut words =
+                (get_text(id)?.split_whitespace()).map(|word| &word[..TOOL_WORD_LETTERS]);
             anyhow::Ok(
-                json!({"type": "function", "function": {"name": id, "description": get_text(id)?}}),
+                json!({"type": "function", "function": {"name": id, "description": words.join(" ")}}),
             )
         };
         Ok(Recording {
