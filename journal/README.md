@@ -105,6 +105,7 @@ Each file records one design decision: the problem, every option with its number
 - [A grammar that never substitutes](output-grammar.md)
 - [The HTTP layer and the building view](http-and-dashboard.md)
 - [Home Assistant and Open WebUI themselves](real-applications.md)
+- [Client profiles](client-profiles.md)
 - [Paths, labels, hosts and addresses as users type them](typed-input.md)
 - [A second test of typed input, TLS and images](second-test-of-inputs.md)
 - [What the pages say when something is wrong](page-faults.md)
