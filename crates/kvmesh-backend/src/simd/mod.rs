@@ -267,11 +267,15 @@ impl InstructionSet {
         Self::find_by_name(&requested.to_string_lossy())
     }
 
-    /// An empty name selects the fastest.
+    /// An empty name selects the fastest, and `vnni` the fastest with those instructions.
     pub fn find_by_name(name: &str) -> Result<Self, InstructionSetError> {
         let candidates = Self::detect_all();
         (candidates.iter().copied())
-            .rfind(|candidate| name.is_empty() || candidate.name() == name)
+            .rfind(|candidate| match name {
+                "" => true,
+                "vnni" => matches!(candidate.name(), "avx-vnni" | "avx512"),
+                _ => candidate.name() == name,
+            })
             .ok_or_else(|| InstructionSetError {
                 requested: name.to_owned(),
                 supported: candidates.iter().map(Self::name).collect(),
@@ -281,4 +285,12 @@ impl InstructionSet {
     pub fn name(&self) -> &'static str {
         self.1
     }
+}
+
+#[test]
+fn vnni_selects_the_fastest_kernels_with_those_instructions() {
+    let fastest = InstructionSet::find_by_name("").unwrap().name();
+    let expected = ["avx-vnni", "avx512"].contains(&fastest).then_some(fastest);
+    let actual = InstructionSet::find_by_name("vnni").ok();
+    assert_eq!(actual.map(|set| set.name()), expected);
 }
