@@ -29,4 +29,4 @@ printf '127.0.0.1\tlocalhost' >"$card/etc/hosts"
 # The script calls kvmesh without an emulator.
 [ $# != 1 ] || "$repository/packaging/tests/test-prepare-image.sh" "$root"
 
-"$repository/packaging/tests/test-binary.sh" "$("$repository/scripts/get-model.sh")" "${@:2}" "$root/usr/bin/kvmesh"
+"$repository/packaging/tests/test-binary.sh" "$("$repository/scripts/get-model.sh" SmolLM2-135M-Instruct)" "${@:2}" "$root/usr/bin/kvmesh"

@@ -14,7 +14,7 @@ debootstrap --variant=minbase --include=adduser,dbus,jq,linux-image-cloud-amd64,
 install -D -t "$root/test" "$test_directory"/{main-job,systemd-guest}.sh
 cp "$1" "$root/test/kvmesh.deb"
 cp "$2" "$root/test/previous.deb"
-cp "$("$repository/scripts/get-model.sh")" "$root/test/real-model.gguf"
+cp "$("$repository/scripts/get-model.sh" SmolLM2-135M-Instruct)" "$root/test/real-model.gguf"
 # An emulated CPU computes about one token of the real model per second.
 "$repository/.venv/bin/python" "$repository/scripts/convert_model.py" --layer-count 2 "$root/test/model.gguf"
 mkfs.ext4 -q -d "$root" "$work_directory/disk.img" 2G
