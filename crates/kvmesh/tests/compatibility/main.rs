@@ -382,6 +382,8 @@ fn random_bytes_in_any_one_file_fail_the_checks() {
         let mut extensions = unread_extensions.iter();
         !extensions.any(|extension| path.ends_with(format!("operator.key.{extension}")))
     });
+    // A handshake now carries nothing that needs a guard against replays (S29).
+    paths.retain(|path| !path.ends_with("state/handshakes"));
     paths.sort();
     retain_undetected_paths(latest, &mut paths);
     // Any 32 bytes are a key, and only the blocks up to 0.4.0 depend on this one.
