@@ -26,6 +26,7 @@ Each file records one design decision: the problem, every option with its number
 - [Whose waits a box plans for](local-valuation.md)
 - [First copies, and one budget for all control traffic](first-copies.md)
 - [A local airtime budget, and texts along the tree](airtime-budget.md)
+- [The tail after the copies: faults, edits and large state](repairs-and-edits.md)
 - [Staged copies after an edit](edits-and-staged-copies.md)
 - [A cache for a box whose own links are degraded](degraded-boxes.md)
 - [The cost of a publication](bulk-publications.md)
@@ -126,4 +127,5 @@ Each file records one design decision: the problem, every option with its number
 - [A compatibility test that notices every file](compatibility-fixture.md)
 - [The deadlines of four large cases and seed 2028](large-case-deadlines.md)
 - [What the fixes of 0.7.0 cost](cost-of-0.7.0.md)
+- [The manual's figures of 0.6.0 and 0.7.0](figures-of-0.6.0-and-0.7.0.md)
 - [Runs before 0.5.0](runs-before-0.5.md)

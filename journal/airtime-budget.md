@@ -43,7 +43,7 @@ The last row's slowest prompts mostly restore a long template from flash, whose 
 - **Backpressure by debt.** I expected a relay in debt to slow its subtree. But the batcher pulls every text over many hops, so its debt only grew, and its subtree spent the budget on asking again.
   A higher bound hid that on seed 1. Seed 2 then had a p99 of 7.3 and 422 packets/s. Now a box's debt is capped, and a separate byte limit bounds what others can make it relay.
 - **The tree for small caches.** With 48 MB, few boxes need a text, and every box on their paths relays it. `peak` had a domain of 1.0; 4.2 instead of 1.7; 7.4, but a maximum of 355, partly from the mistake above.
-  So up to 600 boxes, where packets bind, such a box asks a holder or the advertiser.
+  So up to 600 boxes, where packets bind, such a box asks a holder or the advertiser [while many templates are new](repairs-and-edits.md#small-caches).
 - **Local minima of a hash** as the boxes that ask the advertiser (an earlier experiment) keep a hot spot that grows with the mesh. It remains only below 200 boxes.
 
 Not tried: saving neighbors' groups at the same time, which would halve the deltas' packets because a response carries a delta too.

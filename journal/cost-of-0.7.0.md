@@ -1,7 +1,7 @@
 # What the fixes of 0.7.0 cost
 
 **Method.** `bench/run_matrix.py --seeds 101 102 103 104 --policies default`, on 35f3932 and on 45741f2, which lacks S47, W70, L51, P96 and the last repairs of W59, P67 and P82.
-The figures are in [the manual](../docs/performance.md#this-release). The real processes ran on the same two commits, each under its own lab. The figures below are from seed 101 alone.
+The figures are in [another entry](figures-of-0.6.0-and-0.7.0.md). The real processes ran on the same two commits, each under its own lab. The figures below are from seed 101 alone.
 
 **The largest cost** is the p99 excess of `default-cache`. It was 0.3 s at 724ec5c, 1.7 s at 3e421b1, and 5.8 s at 15b8acc. The pacer charges unpaced packets 2.3 times, so the comparisons take more than half of its
 205 packets/s. Boxes had saved about half as many blocks by the end of the run.
