@@ -838,3 +838,6 @@ A model that had written none of them read these commits. It ran only the test w
 `4cb0d6a8` changed `test_small_machine.py`, and `cc4fe24d` the setup of `zones.rs`, outside a commit of their own. The first is stricter, with 427 MB instead of 512, and the second follows an interface.
 Another model read that reviewer's own three changes. `fa543448` only follows the messages. `ac6d81e2` removes a way to pass by chance.
 `0704ec35` is accepted, but weaker in one respect: a peer that sent the first packet is ignored even if box 10 probes it afterwards.
+
+The audit took the documented error event of a stopping box for a framing error and for answer text. The model that found this proposed the change: the event now counts as the request's error, which passes only if the box was stopped.
+Without an independent review: the commits that say "Change a test" from `b1b3737d` on, `21ca3f0c`, `a985b2dd`, `5afdf4b3`, `672f50cc` and `e351ecc2`.

@@ -57,12 +57,17 @@ def parse_response(exchange: Exchange) -> None:
             lines = [line.removeprefix("data: ") for line in lines if line and not line.startswith(":")]
             if lines[-1:] == ["[DONE]"]:
                 lines.pop()
-            elif not exchange.error:
+            elif not exchange.error and not any(line.startswith('{"error":') for line in lines[-1:]):
                 raise ValueError("the stream ended without [DONE]")
         for line in lines:
             if exchange.usage:
                 raise ValueError("an event follows the final one")
-            (apply_openai_event if exchange.api == "openai" else apply_ollama_event)(json.loads(line), exchange)
+            event = json.loads(line)
+            if "error" in event:
+                # It fails the check "answered" unless the box was stopped.
+                exchange.error = exchange.error or f"error event: {event['error']}"
+                return
+            (apply_openai_event if exchange.api == "openai" else apply_ollama_event)(event, exchange)
         # The official clients report a stream that ends cleanly as a success.
         if not exchange.usage:
             raise ValueError("the response ended without its final event")
