@@ -112,7 +112,12 @@ fn boxes_without_requests_spread_their_reads_over_minutes() {
         let delay = tracker.poll_timeout().unwrap() - at(0.0);
         read_counts[delay.as_secs() as usize / 60] += 1;
     }
-    assert!(read_counts.iter().all(|count| (40..80).contains(count)));
+    assert_eq!(read_counts[0], 0, "the first minute is for the boots");
+    // The mean is 600 / 9.
+    let is_even = read_counts[1..]
+        .iter()
+        .all(|count| (47..87).contains(count));
+    assert!(is_even, "read_counts is {read_counts:?}");
 }
 
 #[test]
