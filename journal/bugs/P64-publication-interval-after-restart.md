@@ -20,3 +20,8 @@ Seed 11898 was late again after another change had moved its timing.
 - Blocks without their signatures, which have no deadline, were verified before signed ones. They now follow them. Only the seed shows this: 31.5 s without it, and 29.5 s with it.
 
 That seed stays marginal, and is not saved: its card performs 150 operations in 30 s, and is busy throughout.
+
+## Background jobs
+
+The saved case was late again after another change had moved its timing. Background jobs were replacing and saving blocks on the slow card from the 9th second on, and the last block was verified after 30.1 s.
+They now wait for the verification, for at most 30 s after the start.

@@ -2,6 +2,7 @@
 //! audits the cached blocks of that template, and may sign the result.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use derive_new::new;
 use kvmesh_core::attestation::Provenance;
@@ -12,7 +13,7 @@ use kvmesh_core::layout::Layout;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::EngineError;
 use kvmesh_platform::ReadPriority;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::background::budgets::BackgroundBudgets;
@@ -25,6 +26,9 @@ use crate::scheduling::sequence::EngineSequence;
 use crate::templates::TemplateRegistry;
 use crate::trust::Trust;
 
+/// After a start, the verification of the stored blocks has the card to itself for the catalogs' deadline.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(30);
+
 #[derive(new)]
 pub struct JobRunner {
     env: Arc<Environment>,
@@ -34,6 +38,8 @@ pub struct JobRunner {
     budgets: Arc<BackgroundBudgets>,
     prefiller: Arc<Prefiller>,
     advertisements: Arc<Advertisements>,
+    #[new(value = "Instant::now()")]
+    start_time: Instant,
 }
 
 impl JobRunner {
@@ -44,6 +50,13 @@ impl JobRunner {
         job: &BackgroundJob,
         interrupt: &CancellationToken,
     ) -> Result<bool, EngineError> {
+        let deadline = self.start_time + VERIFICATION_TIMEOUT;
+        if Instant::now() < deadline {
+            let verification = timeout_at(deadline, self.env.store.wait_until_verified());
+            if interrupt.run_until_cancelled(verification).await.is_none() {
+                return Ok(false);
+            }
+        }
         let (layout, version) = (
             &job.layout,
             job.template.as_ref().map(|template| template.version),
