@@ -174,9 +174,11 @@ impl SimulatedCluster {
             } else {
                 settings.create_credentials(node, label)
             };
-            credentials
-                .save(&self.site.get_network(node).get_disk(node))
-                .await?;
+            // A disk is busy until a time on its zone's clock, which differs from the caller's.
+            let save = move |network: SimNetwork| async move {
+                credentials.save(&network.get_disk(node)).await
+            };
+            (self.site.run_in_zone(node, save)).await?;
         }
         Ok(())
     }
