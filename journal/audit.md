@@ -841,3 +841,8 @@ Another model read that reviewer's own three changes. `fa543448` only follows th
 
 The audit took the documented error event of a stopping box for a framing error and for answer text. The model that found this proposed the change: the event now counts as the request's error, which passes only if the box was stopped.
 Without an independent review: the commits that say "Change a test" from `b1b3737d` on, `21ca3f0c`, `a985b2dd`, `5afdf4b3`, `672f50cc` and `e351ecc2`.
+
+`audit features merge` and `catch-up` still expect three of six boxes to confirm an edit, which the quorum refuses. They need replacements.
+
+Fuzz seeds 40000 to 41499 ran on `06d8f986`, and four failed. 40172 and 41421 have late catalogs, by up to 113 s, and pass after `af365639`, perhaps only by their timing. 40636 still has a prompt that is 1.3 s late. None is traced.
+40116 is the checker's error: a confirmed staging survived, but the checker also expected the text of an earlier, unconfirmed publication, whose only copy was lost.
