@@ -39,7 +39,11 @@
 | granite-4.0-350m Q5_0, twice | 1.03, 1.03 | 41 | 0.40, 0.36 | 5,427 |
 | The same after its kernels were improved, with the reference at 227 tokens/s | 0.90 | 48 | 0.38 | 5,427 |
 
-A first series at the lower load gave 90, 41 and 25 tokens/s. Its kernels had debug assertions and overflow checks, so the share of the load in that difference is unknown. Measure again on an idle machine.
+A first series at the lower load gave 90, 41 and 25 tokens/s. Its kernels had debug assertions and overflow checks, so the share of the load in that difference is unknown.
+
+The profiles were then measured three times with a release build, on four vCPUs that ran nothing else. Other vCPUs were busy, and the reference ran at 196 to 245 tokens/s.
+SmolLM2 had 112, 115 and 112 tokens/s, and 0.32, 0.30 and 0.31 ms. Granite's Q5_0 had 57, 54 and 56 tokens/s, and 0.38, 0.38 and 0.39 ms. So the load had favored the first by 6 %, and cost the second 14 %.
+
 The profile of `f16` state was removed, because no box has that size any more.
 
 ## granite in 512 MB
