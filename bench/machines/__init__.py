@@ -12,6 +12,9 @@ The scripts need Python 3.11 and PyNaCl. `common` must be the same text on every
         --urls http://192.0.2.1:11436 --revoke 51 52
     python3 -m bench machines check --workload workload.jsonl copies-of-records
 
+For several zones, start the first zone's hosts, add the other zones as the operator's guide says, and give
+each host its zone's `--invitation` and `--zone`. The operator takes all invitations.
+
 After a power loss, run that machine's command again. Keep `records` and `traces` on storage that the
 power loss does not affect.
 """

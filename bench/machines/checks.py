@@ -52,7 +52,8 @@ def check_final_states(run: Run, findings: Findings) -> None:
             findings.add_trial("membership", False, f"box {box} has no final state")
             continue
         members = set(final["members"])
-        missing_boxes = [other for other in remaining_boxes if ids.get(other) not in members]
+        other_zone_boxes = {other for host in run.hosts for other in host.boxes} - run.list_zone_boxes(box)
+        missing_boxes = [other for other in remaining_boxes - other_zone_boxes if ids.get(other) not in members]
         findings.add_trial("membership", not missing_boxes, f"box {box} lacks the boxes {missing_boxes}")
         for change in publications:
             version = final["versions"].get(change["name"], 0)

@@ -50,6 +50,8 @@ def measure_propagation(run: Run, kind: str, from_s: float, to_s: float) -> list
             for change, change_delays in zip(changes, delays, strict=True):
                 start_s = change["started_at_s"]
                 if kind == "revocation":
+                    if box not in run.list_zone_boxes(int(change["name"].removeprefix("box-"))):
+                        continue
                     arrivals = (row["at_s"] for row in drops if row["at_s"] >= start_s)
                 else:
                     arrivals = (
@@ -63,12 +65,13 @@ def measure_propagation(run: Run, kind: str, from_s: float, to_s: float) -> list
 
 
 def measure_formation(run: Run) -> dict[str, Any]:
-    """Return the times from the start of the first box until each box lists as many members as there are boxes."""
-    box_count, start_s = len({box for host in run.hosts for box in host.boxes}), run.hosts[0].start_s
+    """Return the times from the start of the first box until each box lists as many members as its zone has boxes."""
+    start_s = run.hosts[0].start_s
+    box_counts = {box: len(run.list_zone_boxes(box)) for host in run.hosts for box in host.boxes}
     times = {
         row["box"]: row["at_s"] - start_s
         for row in reversed(run.select_records("members"))
-        if row["count"] >= box_count
+        if row["count"] >= box_counts[row["box"]]
     }
     return summarize_values(list(times.values()))
 

@@ -18,6 +18,7 @@ class HostRun:
     def __init__(self, name: str, records: list[Record]) -> None:
         self.name, self.records = name, records
         self.boxes: list[int] = records[0]["boxes"]
+        self.zone: str | None = records[0].get("zone")
         self.start_s: float = records[0]["at_s"]
         ends = self.select_records("end")
         self.is_interrupted = not ends
@@ -47,6 +48,11 @@ class Run:
 
     def list_changes(self, record_type: str, kind: str) -> list[Record]:
         return [record for record in self.operator_records if (record["type"], record["kind"]) == (record_type, kind)]
+
+    def list_zone_boxes(self, box: int) -> set[int]:
+        """Return the boxes in the zone of `box`."""
+        zones = {host.zone for host in self.hosts if box in host.boxes}
+        return {other for host in self.hosts if host.zone in zones for other in host.boxes}
 
     def list_remaining_boxes(self) -> set[int]:
         """Return the boxes that the operator never tried to revoke."""

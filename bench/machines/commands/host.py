@@ -33,6 +33,7 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--boxes", type=int, nargs="+", required=True, metavar="INDEX")
     parser.add_argument("--invitation", type=Path, required=True)
+    parser.add_argument("--zone", help="that of the invitation, if the site has several")
     parser.add_argument("--data-directory", type=Path, required=True)
     parser.add_argument("--trace-directory", type=Path, required=True, help="must survive a power loss")
     parser.add_argument("--listen-ip", default="0.0.0.0")
@@ -49,7 +50,7 @@ def main() -> None:
     recorder, workload = Recorder(args, "host"), WorkloadFile(args.workload)
     boxes = {index: Box(recorder, workload, index) for index in args.boxes}
     start_s = recorder.get_time_s()
-    recorder.write_record("start", boxes=args.boxes)
+    recorder.write_record("start", boxes=args.boxes, zone=args.zone)
     start_thread(record_heartbeats, recorder)
     with ThreadPoolExecutor(len(boxes)) as executor:
         futures = [executor.submit(box.run_until_finished) for box in boxes.values()]

@@ -42,7 +42,7 @@ def publish_template(recorder: Recorder, url: str, name: str, text: str) -> bool
 
 def close_invitation(recorder: Recorder, url: str, invitation_path: Path, box_count: int) -> None:
     """Wait until all boxes have joined. Their signatures count only afterwards."""
-    marker_path = recorder.args.output_directory / "invitation.closed"
+    marker_path = recorder.args.output_directory / f"{invitation_path.name}.closed"
     while not marker_path.exists():
         time.sleep(RETRY_INTERVAL_S)
         with suppress(OSError):
@@ -80,7 +80,7 @@ def main() -> None:
     parser.add_argument(
         "--urls", nargs="+", required=True, help="the boxes that take the changes in turn, by IP address"
     )
-    parser.add_argument("--invitation", type=Path, required=True, help="closed once all boxes have joined")
+    parser.add_argument("--invitation", type=Path, nargs="+", required=True, help="closed once all boxes have joined")
     parser.add_argument("--publication-interval-s", type=float, default=1.5)
     parser.add_argument("--revoke", type=int, nargs="*", default=[], metavar="INDEX", help="evenly spaced in time")
     parser.add_argument("--changes-from-s", type=float, default=0, help="when publications and revocations begin")
@@ -88,7 +88,8 @@ def main() -> None:
     recorder, workload = Recorder(args, "operator"), WorkloadFile(args.workload)
     start_s, urls = recorder.get_time_s(), itertools.cycle(args.urls)
     box_count = len({*range(workload.scenario["nodes"]), *args.revoke})
-    close_invitation(recorder, args.urls[0], args.invitation, box_count)
+    for invitation_path in args.invitation:
+        close_invitation(recorder, args.urls[0], invitation_path, box_count)
     publish_workload_templates(recorder, workload, args.urls[0])
     schedule = build_schedule(
         args.changes_from_s, workload.scenario["duration_s"], args.publication_interval_s, args.revoke
