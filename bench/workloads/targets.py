@@ -39,6 +39,24 @@ def build_large_site(seed: int, topology: str) -> Workload:
     return build_scaled_peak("large-site", seed, topology, 5000, 600)
 
 
+def build_large_site_faults(seed: int, topology: str) -> Workload:
+    """A fifth of the boxes of `large-site` fail within a minute of the peak, and half of those return.
+
+    Three in four are killed, and the others lose power. The prompts that follow have the tag `degraded`.
+    """
+    failure_s, return_s, window_s = 120, 360, 60
+    workload = build_scaled_peak("large-site-faults", seed, topology, 5000, 600)
+    for _, prompt in iter_measured_prompts(workload):
+        if prompt["at_s"] >= failure_s:
+            prompt["tag"] = "degraded"
+    rng = workload.rng
+    for node in rng.sample(range(workload.node_count), workload.node_count // 5):
+        workload.add_fault(failure_s + rng.uniform(0, window_s), rng.choice(["kill"] * 3 + ["power_off"]), [node])
+        if rng.random() < 0.5:
+            workload.add_fault(return_s + rng.uniform(0, window_s), "start", [node])
+    return workload
+
+
 def build_power_cut(seed: int, topology: str) -> Workload:
     """All boxes lose power for a minute of the peak. They boot within 30 s, but 5 % stay off.
 
@@ -97,11 +115,11 @@ def add_new_template(workload: Workload, at_s: float) -> None:
         workload.add_publish(at_s, text_id, instructions)
 
 
-TARGET_BUILDERS = [build_large_mesh, build_large_site, build_power_cut, build_day_of_edits]
+TARGET_BUILDERS = [build_large_mesh, build_large_site, build_large_site_faults, build_power_cut, build_day_of_edits]
 
 
 def write_target_workloads(output_directory: Path, seed: int) -> list[Path]:
     """Write each workload in the topology of its target, and return the paths."""
     builders = [build_faults_default_cache, build_large_mesh, build_power_cut, build_day_of_edits, build_households]
     paths = write_workloads(output_directory, seed, builders, ["building"])
-    return paths + write_workloads(output_directory, seed, [build_large_site], ["estate"])
+    return paths + write_workloads(output_directory, seed, [build_large_site, build_large_site_faults], ["estate"])

@@ -36,7 +36,7 @@ pub struct ModelInfo {
     pub uncoded_state_bytes_per_token: usize,
     /// Why a real model runs without the state codec.
     pub uncoded_state_reason: Option<String>,
-    /// Bytes that exported state lacks but is charged for on flash and on the air. The simulator
+    /// Bytes that exported state lacks but is charged for on flash and on the air. The lab
     /// uses it to run calibrated sizes with compact payloads. It is 0 everywhere else.
     pub padding_bytes_per_token: usize,
     /// The smallest prefill batch that runs at full speed. A power of two, at most 256.

@@ -87,6 +87,12 @@ impl FileName {
     }
 }
 
+/// Returns the number of tokens in the block file at `path`, and 0 for any other file.
+pub fn count_file_tokens(path: &str) -> usize {
+    let name = path.rsplit('/').next().and_then(FileName::parse);
+    name.map_or(0, |name| name.id.token_count.into())
+}
+
 impl std::fmt::Display for FileName {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let Self {

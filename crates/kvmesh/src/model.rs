@@ -9,6 +9,8 @@ use anyhow::{bail, ensure};
 use kvmesh_engine::stand_in::{self, StandInConfig};
 use kvmesh_engine::{EngineProfile, Model, ModelInfo};
 use kvmesh_llama::LlamaConfig;
+use kvmesh_platform::Platform;
+use kvmesh_store::format::count_file_tokens;
 
 use crate::config::{Config, StandInSettings, StateFormat};
 
@@ -65,6 +67,19 @@ pub fn check_context(token_count: usize, model: &ModelInfo) -> anyhow::Result<()
         model.context_tokens
     );
     Ok(())
+}
+
+/// Slows reads down to the flash of `lab.engine_profile`, with blocks at their full size.
+pub fn throttle_flash(config: &Config, platform: &mut Platform) {
+    let profile = config.lab.engine_profile.unwrap_or_default();
+    let padding_bytes_per_token = config.lab.stand_in.as_ref().map_or(0, |settings| {
+        create_stand_in_config(settings, profile).get_padding_bytes_per_token()
+    });
+    if let Some(bytes_per_s) = profile.flash_read_bytes_per_s {
+        platform.throttle_reads(bytes_per_s, move |path| {
+            count_file_tokens(path) * padding_bytes_per_token
+        });
+    }
 }
 
 fn create_stand_in_config(settings: &StandInSettings, profile: EngineProfile) -> StandInConfig {

@@ -344,10 +344,7 @@ impl Services {
         };
         let mut platform = create_platform_with_file_limit(os_config, max_file_bytes.clone())
             .with_context(|| format!("cannot start with mesh.listen_address {listen_address}"))?;
-        let profile = config.lab.engine_profile.unwrap_or_default();
-        if let Some(bytes_per_s) = profile.flash_read_bytes_per_s {
-            platform.throttle_reads(bytes_per_s, |_| 0);
-        }
+        crate::model::throttle_flash(config, &mut platform);
 
         let (key_pair, mesh) = match credentials {
             Some(credentials) => {

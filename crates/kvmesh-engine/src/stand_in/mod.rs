@@ -98,6 +98,11 @@ impl StandInConfig {
         }
     }
 
+    /// See [`ModelInfo::padding_bytes_per_token`].
+    pub fn get_padding_bytes_per_token(&self) -> usize {
+        self.profile.state_bytes_per_token - self.get_exported_bytes_per_token()
+    }
+
     fn get_exported_bytes_per_token(&self) -> usize {
         if self.is_compact {
             SEED_BYTES
@@ -149,7 +154,7 @@ pub fn load_model(config: StandInConfig) -> Model {
             state_bytes_per_token,
             uncoded_state_bytes_per_token: state_bytes_per_token,
             uncoded_state_reason: None,
-            padding_bytes_per_token: state_bytes_per_token - config.get_exported_bytes_per_token(),
+            padding_bytes_per_token: config.get_padding_bytes_per_token(),
             prefill_step_tokens: profile.prefill_step_tokens,
             max_snapshot_tokens: profile.max_snapshot_tokens,
             max_fetched_bytes: MAX_FETCHED_BYTES,

@@ -28,6 +28,8 @@ use crate::workload::{EventKind, Workload, parse_workload};
 
 const SIMULATED_NODE_MEMORY_BYTES: u64 = 2_000_000;
 const PROCESS_MEMORY_BYTES: u64 = 12_000_000;
+/// A compact block of 256 tokens occupies one page.
+const COMPACT_FILE_BYTES_PER_TOKEN: u64 = 16;
 const OUTPUT_BYTES: u64 = 100_000_000;
 
 #[derive(Args)]
@@ -65,6 +67,9 @@ pub struct RunOptions {
     /// A GGUF model. The history then runs in real time too [default: the stand-in engine]
     #[arg(long, value_name = "FILE")]
     model: Option<PathBuf>,
+    /// Store the stand-in's blocks in a few KB each, so that thousands of nodes fit. They keep their full size on the links, in flash reads and in the budgets
+    #[arg(long, conflicts_with = "model")]
+    compact_blocks: bool,
 }
 
 pub fn simulate_workload(options: ReplayOptions) -> Result<ExitCode> {
@@ -90,6 +95,7 @@ pub fn run_workload(options: RunOptions) -> Result<ExitCode> {
         replay_options: options,
         data_directory,
         model: model_path,
+        compact_blocks: is_compact,
     } = options;
     let port = PortReservation::new()?;
     let (mut workload, settings) = prepare_run(&options, port.get_port())?;
@@ -100,7 +106,7 @@ pub fn run_workload(options: RunOptions) -> Result<ExitCode> {
     let model_memory_bytes = model.as_ref().map_or(0, |model| model.memory_bytes);
     check_resources(&Requirements {
         directory: parent_directory,
-        disk_bytes: estimate_state_bytes(&workload, &settings) + OUTPUT_BYTES,
+        disk_bytes: estimate_state_bytes(&workload, &settings, is_compact) + OUTPUT_BYTES,
         memory_bytes: node_count * (PROCESS_MEMORY_BYTES + model_memory_bytes),
         file_descriptor_count: count_file_descriptors(node_count),
     })?;
@@ -119,7 +125,7 @@ pub fn run_workload(options: RunOptions) -> Result<ExitCode> {
         }
         None => {
             log_progress("replaying the history in virtual time");
-            Some(simulate_history(&replay, &settings)?)
+            Some(simulate_history(&replay, &settings, is_compact)?)
         }
     };
 
@@ -133,6 +139,7 @@ pub fn run_workload(options: RunOptions) -> Result<ExitCode> {
         model_path: model_path.map(std::path::absolute).transpose()?,
         // As on a box with 512 MB.
         context_tokens: Some(kvmesh::config::MIN_DEFAULT_CONTEXT_TOKENS),
+        is_compact,
         ..EngineSettings::default()
     };
     let cluster = ProcessCluster::new(&settings, engine, directory.path())?;
@@ -170,8 +177,12 @@ pub fn run_workload(options: RunOptions) -> Result<ExitCode> {
 }
 
 /// The simulator forms the mesh and replays the history. Processes continue on its nodes' disks.
-fn simulate_history(replay: &Replay, settings: &ClusterSettings) -> Result<Vec<Arc<dyn Disk>>> {
-    SimulatedCluster::run(settings, false, async |cluster| {
+fn simulate_history(
+    replay: &Replay,
+    settings: &ClusterSettings,
+    is_compact: bool,
+) -> Result<Vec<Arc<dyn Disk>>> {
+    SimulatedCluster::run(settings, is_compact, async |cluster| {
         replay.replay_history(cluster).await?;
         cluster.flush_nodes().await;
         replay.suspend_cluster(cluster).await?;
@@ -220,7 +231,7 @@ fn finish_run(options: &ReplayOptions, report: &Report, evidence: &Evidence) -> 
 
 /// Estimates the state that all nodes have saved at the end, within the cache budget: that of their
 /// own distinct system messages or, with replication, that of every node's.
-fn estimate_state_bytes(workload: &Workload, settings: &ClusterSettings) -> u64 {
+fn estimate_state_bytes(workload: &Workload, settings: &ClusterSettings, is_compact: bool) -> u64 {
     let profile = settings.engine_profile.unwrap_or_default();
     let mut texts_by_node = vec![BTreeSet::new(); workload.scenario.node_count];
     for event in &workload.events {
@@ -233,8 +244,13 @@ fn estimate_state_bytes(workload: &Workload, settings: &ClusterSettings) -> u64 
             .iter()
             .map(|text| text.split_whitespace().count())
             .sum();
-        ((token_count * profile.state_bytes_per_token) as u64)
-            .min(workload.scenario.get_cache_budget_bytes())
+        let state_bytes = ((token_count * profile.state_bytes_per_token) as u64)
+            .min(workload.scenario.get_cache_budget_bytes());
+        if is_compact {
+            state_bytes / profile.state_bytes_per_token as u64 * COMPACT_FILE_BYTES_PER_TOKEN
+        } else {
+            state_bytes
+        }
     };
     if settings.node_policy.replicates {
         compute_bytes(&texts_by_node.iter().flatten().copied().collect())

@@ -134,6 +134,7 @@ pub async fn start_mesh(
         context_tokens: options.context_tokens,
         prefill_tokens_per_s: options.prefill_tokens_per_s,
         has_no_delay: options.no_compute_delay,
+        is_compact: false,
     };
     check_resources(&Requirements {
         directory,

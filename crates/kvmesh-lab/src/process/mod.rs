@@ -51,6 +51,8 @@ pub struct EngineSettings {
     pub context_tokens: Option<usize>,
     pub prefill_tokens_per_s: Option<f64>,
     pub has_no_delay: bool,
+    /// Of the stand-in, as in [`kvmesh_engine::stand_in::StandInConfig`].
+    pub is_compact: bool,
 }
 
 /// What only a run of processes can report.
@@ -73,9 +75,10 @@ pub struct ProcessCluster {
     outcome: RefCell<ProcessOutcome>,
 }
 
-/// The number of file descriptors that a [`ProcessCluster`] of `node_count` nodes opens at most.
+/// The number of file descriptors that a [`ProcessCluster`] of `node_count` nodes opens with two
+/// requests to each node at once. A process takes none.
 pub fn count_file_descriptors(node_count: u64) -> u64 {
-    4 * node_count + 64
+    2 * node_count + 64
 }
 
 impl ProcessCluster {
@@ -275,6 +278,7 @@ impl ProcessCluster {
             context_tokens,
             prefill_tokens_per_s,
             has_no_delay,
+            is_compact,
         } = &self.engine;
         if model_path.is_some() {
             config.model.path.clone_from(model_path);
@@ -289,7 +293,7 @@ impl ProcessCluster {
                 tokenizer_version: Some(variant.tokenizer_version),
                 prefill_tokens_per_s: no_delay.or(*prefill_tokens_per_s),
                 decode_time_s: no_delay,
-                is_compact: false,
+                is_compact: *is_compact,
             });
         }
         config

@@ -23,7 +23,7 @@ use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{Node, NodeConfig};
 use kvmesh_platform::{Disk, Platform};
 use kvmesh_sim::{ExternalDisk, PartPool, SimNetwork, Site};
-use kvmesh_store::format::FileName;
+use kvmesh_store::format::count_file_tokens;
 use tokio::time::Instant;
 
 use crate::baselines::Baseline;
@@ -397,10 +397,7 @@ impl Cluster for SimulatedCluster {
             let mut platform = network.start_node(node);
             if let Some(bytes_per_s) = profile.flash_read_bytes_per_s {
                 platform.throttle_reads(bytes_per_s, move |path| {
-                    let block_file = path.rsplit('/').next().and_then(FileName::parse);
-                    block_file.map_or(0, |file| {
-                        file.id.token_range().len() * padding_bytes_per_token
-                    })
+                    count_file_tokens(path) * padding_bytes_per_token
                 });
             }
             run_task(network, node, start(platform))

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::process::Output;
 
+use kvmesh_engine::EngineProfile;
 use serde_json::Value;
 
 use crate::{assert_exit_code, create_lab_command, read_json};
@@ -132,6 +133,34 @@ fn processes_can_decrypt_the_private_blocks_of_the_simulated_history() {
     assert_eq!(report["violations"]["durability"], 0);
     let row = read_json(&directory.path().join("prompts.jsonl"));
     assert!(row["local_tokens"].as_u64() >= Some(300), "{row}");
+}
+
+#[test]
+fn processes_read_compact_blocks_of_the_history_at_their_full_size() {
+    const WORKLOAD: &str = r#"{"type":"scenario","name":"compact","nodes":1,"topology":"flat","link_mbps":[8,8],"loss":0,"flash_mb":48,"duration_s":5,"seed":3}
+{"type":"prompt","at_s":-100,"node":0,"instructions":[],"private_tokens":300,"user_tokens":5,"max_tokens":4}
+{"type":"prompt","at_s":0,"node":0,"instructions":[],"private_tokens":300,"user_tokens":5,"max_tokens":4}"#;
+    const FLASH_READ_BYTES_PER_S: f64 = 500_000.0;
+    let directory = tempfile::tempdir().unwrap();
+    let [workload_path, profile_path] =
+        ["compact.jsonl", "profile.json"].map(|name| directory.path().join(name));
+    std::fs::write(&workload_path, WORKLOAD).unwrap();
+    let profile = EngineProfile {
+        flash_read_bytes_per_s: Some(FLASH_READ_BYTES_PER_S),
+        max_snapshot_tokens: 0,
+        ..EngineProfile::default()
+    };
+    std::fs::write(&profile_path, serde_json::to_vec(&profile).unwrap()).unwrap();
+    let mut command = create_lab_command("run");
+    command.arg(workload_path).arg("--compact-blocks");
+    command.arg("--engine-profile").arg(profile_path);
+    command.arg("--output-directory").arg(directory.path());
+    command.output().unwrap();
+    let row = read_json(&directory.path().join("prompts.jsonl"));
+    assert_eq!(row["is_identical"], true, "{row}");
+    assert!(row["local_tokens"].as_u64() >= Some(300), "{row}");
+    let read_time_s = (300 * profile.state_bytes_per_token) as f64 / FLASH_READ_BYTES_PER_S;
+    assert!(row["ttft_s"].as_f64() >= Some(read_time_s), "{row}");
 }
 
 #[test]
