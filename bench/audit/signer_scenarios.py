@@ -114,6 +114,7 @@ def exhaust_background_budget(data_directory: Path) -> None:
     """Keep a stopped node from recomputing fetched state after its next start."""
     # The format version, the uptime, the debt and its time, and the number of flash writes.
     content = struct.pack("<BdddB", 1, 0, EXHAUSTED_COMPUTE_DEBT_S, 0, 0)
+    (data_directory / "state").mkdir(mode=0o700, exist_ok=True)
     (data_directory / "state/spending").write_bytes(blake3(content).digest() + content)
 
 
