@@ -44,8 +44,9 @@ class Operator:
         result = subprocess.run(list(map(str, command)), capture_output=True, text=True, timeout=TIMEOUT_S, check=False)
         error = result.stderr.splitlines()[-1] if result.returncode else None
         version = None if error else json.loads(result.stdout).get("version")
-        self.record.changes.append(Change(node, list(arguments), started_at, time.time(), error, version))
-        return self.record.changes[-1]
+        change = Change(node, list(arguments), started_at, time.time(), error, version, exit_status=result.returncode)
+        self.record.changes.append(change)
+        return change
 
     def repeat_until_confirmed(self, *arguments: str) -> Change:
         """Follows the operator's guide, which says to repeat a command that fails."""
@@ -57,11 +58,15 @@ class Operator:
         self.record.observations.append(observation)
         return change
 
-    def publish_text(self, name: str, text: str, *options: str) -> Change:
+    def write_text(self, name: str, text: str) -> str:
+        """Return the path of a file that `template publish` publishes as name."""
         path = self.key_path.with_name(f"{name}.txt")
         path.write_text(text)
+        return str(path)
+
+    def publish_text(self, name: str, text: str, *options: str) -> Change:
         self.texts[name] = text
-        return self.repeat_until_confirmed("template", "publish", str(path), *options)
+        return self.repeat_until_confirmed("template", "publish", self.write_text(name, text), *options)
 
     def publish_notice(self) -> Change:
         text = f"Notice number {len(self.record.notice_texts)} of the audit."

@@ -88,6 +88,7 @@ class Change:
     version: int | None = None
     # For a confirmed publication of a unique text: the nodes whose files then contained it.
     copy_nodes: list[int] | None = None
+    exit_status: int = 0
 
 
 @dataclass

@@ -13,6 +13,8 @@ from bench.audit.stand_in import run_stand_in
 from bench.harness.lab_mesh import read_url
 
 PAUSE_DURATIONS_S = (2.0, 4.0, 7.0, 12.0, 20.0)
+# The exit status of a change that is saved but not confirmed.
+UNCONFIRMED_STATUS = 3
 
 
 def list_stored_texts(scenario: Scenario, name: str) -> tuple[set[frozenset[str]], set[str]]:
@@ -24,36 +26,59 @@ def list_stored_texts(scenario: Scenario, name: str) -> tuple[set[frozenset[str]
     return revisions, {template.get("text", "") for template in templates}
 
 
-def edit_in_halves(scenario: Scenario, name: str, fault: str, uses_two_computers: bool) -> None:
-    """With the fault "wipe", every copy of an edit is erased, which is the injected violation."""
-    operator, half = scenario.operator, scenario.rng.sample(scenario.indices, len(scenario.indices) // 2)
+def edit_in_majorities(scenario: Scenario, name: str, fault: str, uses_two_computers: bool) -> None:
+    """Each edit misses another pair of nodes, and only one copy of the last remains.
+
+    With the fault "wipe", that copy is erased too, which is the injected violation.
+    """
+    operator, indices = scenario.operator, scenario.rng.sample(scenario.indices, len(scenario.indices))
     operator.members = scenario.indices
     texts = [f"Revision {number} of {name}." for number in range(5)]
     operator.publish_text(name, texts[0])
+    for number, text in enumerate(texts[1:]):
+        absent_indices = indices[number % 2 :: 3]
+        operator.members = scenario.list_other_nodes(absent_indices)
+        if uses_two_computers:
+            operator.switch_computer()
+        with scenario.partition_nodes(absent_indices):
+            with scenario.stop_nodes(absent_indices if fault == "kill" else []):
+                operator.publish_text(name, text)
+            if text == texts[-1]:
+                with scenario.stop_nodes(operator.members[fault != "wipe" :], "wipe"):
+                    pass
+    expected = {frozenset(texts)}, {texts[-1]}
+    scenario.wait_for_value("revisions_merge", fault == "wipe", partial(list_stored_texts, scenario, name), expected)
+
+
+def edit_in_halves(scenario: Scenario, name: str, fault: str, uses_two_computers: bool) -> None:
+    """No half has a quorum, so each edit is saved but not confirmed. The latest must take effect after the merge."""
+    operator, half = scenario.operator, scenario.rng.sample(scenario.indices, len(scenario.indices) // 2)
+    operator.members = scenario.indices
+    texts = [f"Revision {number} of {name}." for number in range(5)]
+    change = operator.publish_text(name, texts[0])
+    scenario.add_trial("half_does_not_confirm", True, change.exit_status == UNCONFIRMED_STATUS, str(change))
     with scenario.partition_nodes(half):
         for text in texts[1:]:
             operator.members, half = half, scenario.list_other_nodes(half)
             if uses_two_computers:
                 operator.switch_computer()
             with scenario.stop_nodes(half if fault == "kill" else []):
-                operator.publish_text(name, text)
-        with scenario.stop_nodes(operator.members if fault == "wipe" else operator.members[:2], "wipe"):
+                path = operator.write_text(name, text)
+                change = operator.run_command("template", "publish", path, "--without-quorum")
+            scenario.add_trial("half_does_not_confirm", False, change.exit_status == UNCONFIRMED_STATUS, str(change))
+        with scenario.stop_nodes(operator.members[:2], "wipe"):
             pass
-
-    def get_merged_state() -> object:
-        revisions, current_texts = list_stored_texts(scenario, name)
-        # Of two computers' edits, either may be in effect.
-        return revisions, len(current_texts) if uses_two_computers else current_texts
-
-    expected = {frozenset(texts)}, 1 if uses_two_computers else {texts[-1]}
-    scenario.wait_for_value("revisions_merge", fault == "wipe", get_merged_state, expected)
+    expected = {frozenset(texts)}, {texts[-1]}
+    scenario.wait_for_value("revisions_merge", False, partial(list_stored_texts, scenario, name), expected)
 
 
 def run_merge_scenario(scenario: Scenario) -> None:
-    """Halves of the mesh confirm edits in turn, and two copies of the last are wiped. All nodes must get every edit."""
-    cases = [("kill", False), ("kill", True), ("partition", False), ("partition", True), ("wipe", False)]
+    """Parts of the mesh save edits in turn, and all but one copy of the last are wiped. All nodes must get every edit."""
+    cases = [("kill", False), ("kill", True), ("partition", False), ("partition", True)]
     for number, (fault, uses_two_computers) in enumerate(cases):
-        edit_in_halves(scenario, f"rules{number}", fault, uses_two_computers)
+        edit_in_majorities(scenario, f"confirmed{number}", fault, uses_two_computers)
+        edit_in_halves(scenario, f"unconfirmed{number}", fault, uses_two_computers)
+    edit_in_majorities(scenario, "lost", "wipe", uses_two_computers=False)
 
 
 def request_current_text(scenario: Scenario, index: int, fault: str, is_injected: bool = False) -> None:
@@ -83,12 +108,13 @@ def run_catch_up_scenario(scenario: Scenario) -> None:
         with scenario.stop_nodes([index], action):
             edit_without_nodes([index])
         request_current_text(scenario, index, action)
-        half = rng.sample(scenario.indices, len(scenario.indices) - 3)
-        with scenario.stop_nodes(half, action):
-            edit_without_nodes(half)
+        # As many nodes as a write quorum can spare.
+        absent_indices = rng.sample(scenario.indices, (len(scenario.indices) - 1) // 2)
+        with scenario.stop_nodes(absent_indices, action):
+            edit_without_nodes(absent_indices)
             with scenario.stop_nodes(operator.members):
                 pass
-        for index in reversed(half):
+        for index in reversed(absent_indices):
             request_current_text(scenario, index, f"{action} of all nodes without the edit")
     for index, pause_s in enumerate(PAUSE_DURATIONS_S):
         process = scenario.nodes[index].process
