@@ -398,11 +398,12 @@ impl ChangeLog {
     }
 
     /// `mesh` must have every confirmed change, its text within the history length, and no earlier
-    /// one in effect.
+    /// one in effect. `meshes` are those of all members.
     pub fn check_final_records(
         &self,
         node: usize,
         mesh: &Mesh,
+        meshes: &[&Mesh],
         settings: &ClusterSettings,
         findings: &Findings,
     ) {
@@ -427,7 +428,9 @@ impl ChangeLog {
                             [template.text, template.staged_text]
                         });
                     let mut blobs = change.entries.iter().filter_map(|entry| entry.blob());
-                    accepted_changes.clone().any(|other| other.texts == texts)
+                    (index..changes.len())
+                        .filter(|later| changes[*later].subject == change.subject)
+                        .any(|later| compute_expected_texts(&changes[..=later], meshes) == texts)
                         && log.read(|register| change.is_in_register(register))
                         && (accepted_changes.skip(1).count() > HISTORY_LENGTH
                             || blobs.all(|blob| log.has_blob(&blob)))
@@ -450,7 +453,35 @@ impl ChangeLog {
     }
 }
 
+/// Returns the texts that the last of `changes` leaves. A staging does not write the text in effect,
+/// so the previous one applies if an unconfirmed edit has survived on none of `meshes`.
+fn compute_expected_texts(changes: &[Change], meshes: &[&Mesh]) -> TemplateTexts {
+    let (change, earlier_changes) = changes.split_last().expect("changes is not empty");
+    let is_lost = |edit: &&Change| {
+        edit.confirmation_time.is_none() && !meshes.iter().any(|mesh| edit.is_held_by(mesh))
+    };
+    let mut earlier_edits = (earlier_changes.iter().rev())
+        .filter(|edit| edit.subject == change.subject && !edit.is_staging())
+        .peekable();
+    let mut texts = change.texts.clone();
+    if change.is_staging() && earlier_edits.peek().is_some_and(is_lost) {
+        let surviving_edit = earlier_edits.find(|edit| !is_lost(edit));
+        texts[0] = surviving_edit.and_then(|edit| edit.texts[0].clone());
+    }
+    texts
+}
+
 impl Change {
+    fn is_staging(&self) -> bool {
+        self.texts[1].is_some()
+    }
+
+    fn is_held_by(&self, mesh: &Mesh) -> bool {
+        let mut blobs = self.entries.iter().filter_map(|entry| entry.blob());
+        mesh.log().read(|register| self.is_in_register(register))
+            && blobs.all(|blob| mesh.log().has_blob(&blob))
+    }
+
     fn is_in_register(&self, register: &Register) -> bool {
         self.entries
             .iter()

@@ -34,12 +34,13 @@ pub fn check_final_state(
         .filter(|node| Some(*node) != revoked_node)
         .filter_map(get_member)
         .collect();
+    let meshes = Vec::from_iter(members.iter().map(|member| &member.mesh));
     let settings = cluster.settings();
     let is_same_zone =
         |left: &Member, right: &Member| settings.get_zone_nodes(left.index).contains(&right.index);
     for zone_members in members.chunk_by(is_same_zone) {
         for member in zone_members {
-            change_log.check_final_records(member.index, &member.mesh, settings, findings);
+            change_log.check_final_records(member.index, &member.mesh, &meshes, settings, findings);
             check_member_list(member, zone_members, findings);
             check_neighbors(member, zone_members, findings);
         }
