@@ -8,10 +8,10 @@ use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kvmesh_core::identity::NodeId;
-use kvmesh_log::Key;
 use kvmesh_log::currency::{Currency, Read};
 use kvmesh_log::quorum::MIN_COPY_COUNT;
 use kvmesh_log::zones::is_zone_linked;
+use kvmesh_log::{Key, ZoneId};
 use tokio::time::{sleep, sleep_until};
 
 use super::{Log, QUORUM_TIMEOUT, ReadOutcome};
@@ -43,6 +43,9 @@ impl CurrencyDriver {
         if quorum_members.contains(&self.log.local_id()) {
             (self.log.inner.platform).spawn(self.log.transport().clone().announce_path());
         }
+        if self.log.zone() != ZoneId::FIRST {
+            (self.log.inner.platform).spawn(Self::watch_zone_removal(self.log.clone()));
+        }
         let mut running_read = None;
         let mut task = OptionFuture::default();
         loop {
@@ -63,6 +66,19 @@ impl CurrencyDriver {
                 () = update => {}
                 Some(()) = timer => {}
                 Some(()) = &mut task => {}
+            }
+        }
+    }
+
+    /// A removed zone gets no further change, like a box that is cut off.
+    async fn watch_zone_removal(log: Log) {
+        let (monitor, mut changes) = (&log.inner.currency, log.subscribe());
+        while changes.changed().await.is_ok() {
+            if monitor.is_current() && !log.read(|register| is_zone_linked(register, log.zone())) {
+                monitor.update_tracker(|tracker, now| {
+                    tracker.record_outage(now);
+                    tracker.record_reconnection(now);
+                });
             }
         }
     }

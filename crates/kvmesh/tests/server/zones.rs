@@ -131,6 +131,22 @@ fn edits_lists_and_the_building_view_cover_both_zones() {
 }
 
 #[test]
+fn running_box_of_a_removed_zone_is_no_longer_current() {
+    let site = Site::start(3);
+    let request =
+        json!({"model": "house", "max_tokens": 1, "messages": [{"role": "user", "content": "?"}]});
+    let wait_for_currency = |is_current: bool| {
+        wait_until(&format!("is_template_current is {is_current}"), || {
+            let response = site.east_boxes[2].post_json(CHAT_PATH, &request);
+            (response.parse_json()["kvmesh"]["is_template_current"] == is_current).then_some(())
+        });
+    };
+    wait_for_currency(true);
+    site.run_command(&["zone", "remove", "east", "--yes"]);
+    wait_for_currency(false);
+}
+
+#[test]
 fn zone_without_gateways_is_named_and_catches_up_through_a_new_one() {
     let mut site = Site::start(5);
     for gateway in &mut site.east_boxes[..2] {
