@@ -2,6 +2,7 @@
 
 import json
 from itertools import accumulate, permutations
+from pathlib import Path
 
 from bench.audit.findings import Findings
 from bench.audit.record import (
@@ -9,6 +10,7 @@ from bench.audit.record import (
     PARTITION_ACTIONS,
     RECORD_SPREAD_LIMIT_S,
     STOPPING_ACTIONS,
+    TEMPLATE_NAME,
     Exchange,
     LinkFault,
     Messages,
@@ -63,6 +65,19 @@ def get_settled_template_text(record: Record, exchange: Exchange) -> str | None:
         return None
     periods = (period for period in record.template_periods if exchange.ended_at < period[1])
     return next((text for start, _, text in periods if not may_lack_edit(record, exchange, start)), None)
+
+
+def get_min_current_version(record: Record, exchange: Exchange) -> int:
+    """Return the version of the last edit, but for stagings, that was confirmed before the node's last start."""
+    start_times = (fault.restarted_at for fault in record.faults if fault.node == exchange.node)
+    started_at = max((time for time in start_times if time < exchange.started_at), default=0.0)
+    versions = (
+        change.version or 0
+        for change in record.changes
+        if change.ended_at < started_at and "--stage" not in change.arguments
+        if TEMPLATE_NAME in (Path(argument).stem for argument in change.arguments)
+    )
+    return max(versions, default=0)
 
 
 def is_template_unavailable(record: Record, exchange: Exchange) -> bool:
@@ -132,6 +147,9 @@ def check_exchanges(record: Record, findings: Findings) -> list[set[int]]:
         if current_text := get_settled_template_text(record, exchange):
             expected = references[record.published_texts.index(current_text)]
             findings.add_trial("current_text", actual == expected, f"{name}: expected {expected}, actual {actual}")
+        if exchange.kind == "model" and usage.get("is_template_current") and exchange.node != record.revoked_node:
+            version = get_min_current_version(record, exchange)
+            findings.add_trial("current_version", usage["template_version"] >= version, f"{name}: {version}, {usage}")
         cached_count = usage["local_tokens"] + usage["fetched_tokens"]
         # Only the OpenAI API has cached_tokens.
         reported_counts = (usage.get("cached_tokens", cached_count), usage["prompt_tokens"])

@@ -5,7 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from bench.audit.load import create_text
-from bench.audit.operator import SPREAD_LIMIT_S, TEMPLATE_NAME
+from bench.audit.operator import SPREAD_LIMIT_S
+from bench.audit.record import TEMPLATE_NAME
 from bench.audit.scenario import Scenario, create_messages
 from bench.audit.stand_in import run_stand_in
 

@@ -17,6 +17,7 @@ from bench.audit.relay import BASE_LOSS
 from bench.harness.lab_mesh import read_peak_rss_bytes
 
 FAULT_WEIGHTS = {"kill": 3, "terminate": 1, "wipe": 1, "restore": 1, "pause": 3, "corrupt": 6, "delete": 3}
+POWER_LOSS_WEIGHT = 5
 WIPED_DIRECTORIES = ("blocks", "state", "records", "templates")
 HIGH_LOSS = 0.3
 FORGERY_PERIOD_S = 25.0
@@ -30,6 +31,7 @@ PARTITION_RECOVERY_S = 20.0
 class FaultInjector:
     def __init__(self, mesh: Mesh) -> None:
         self.nodes, self.record, self.relay = mesh.nodes, mesh.record, mesh.relay
+        self.has_disk_images = all(node.disk_image for node in self.nodes)
         # Held during a fault of that node.
         self.locks = [threading.Lock() for _ in self.nodes]
         # Held during a link fault.
@@ -49,16 +51,22 @@ class FaultInjector:
         else:
             print(f"node {index} had exited with the status {node.process.returncode}")
             self.record.exited_nodes.append(index)
+        if node.disk_image and action == "power_loss":
+            node.disk_image.drop_unsynced_writes()
         fault.file_names = [path.name for path in list_block_files(node.directory)]
         self.record.cache_sizes_bytes.append(sum(path.stat().st_size for path in node.data_directory.glob("blocks/*")))
         backup_directory = node.directory / "backup"
         if not backup_directory.exists():
             shutil.copytree(node.data_directory, backup_directory)
         if action == "restore":
-            shutil.rmtree(node.data_directory)
-            shutil.copytree(backup_directory, node.data_directory)
+            # The directory itself may be a mount point.
+            for path in node.data_directory.iterdir():
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+            shutil.copytree(backup_directory, node.data_directory, dirs_exist_ok=True)
         for name in WIPED_DIRECTORIES if action == "wipe" else ():
             shutil.rmtree(node.data_directory / name, ignore_errors=True)
+        if node.disk_image and action in ERASING_ACTIONS:
+            node.disk_image.sync_writes()
         return fault
 
     def start_node(self, fault: Fault) -> None:
@@ -68,7 +76,8 @@ class FaultInjector:
 
     def kill_mesh(self, wiped_nodes: list[int]) -> None:
         """Kill all nodes at once and restart them. The caller holds all locks."""
-        actions = ["wipe" if index in wiped_nodes else "kill" for index in range(len(self.nodes))]
+        action = "power_loss" if self.has_disk_images else "kill"
+        actions = ["wipe" if index in wiped_nodes else action for index in range(len(self.nodes))]
         with ThreadPoolExecutor(len(self.nodes)) as pool:
             faults = list(pool.map(self.stop_node, range(len(self.nodes)), actions))
             list(pool.map(self.start_node, faults))
@@ -117,9 +126,10 @@ class FaultInjector:
 
     def run_node_faults(self, rng: random.Random, victims: list[int], mean_gap_s: float, deadline: float) -> None:
         """Outages mostly hit the first of victims, so that the others reach the 30 s deadlines of their catalogs."""
+        weights = FAULT_WEIGHTS | {"power_loss": POWER_LOSS_WEIGHT * self.has_disk_images}
         while time.time() < deadline:
             time.sleep(rng.expovariate(1 / mean_gap_s))
-            action = rng.choices(list(FAULT_WEIGHTS), list(FAULT_WEIGHTS.values()))[0]
+            action = rng.choices(list(weights), list(weights.values()))[0]
             index = victims[int(len(victims) * rng.random() ** (1 if action in ("corrupt", "delete") else 3))]
             with self.locks[index]:
                 self.inject_fault(rng, index, action)

@@ -27,6 +27,7 @@ def inject_into_exchanges(record: Record) -> None:
     record.exchanges.append(truncated)
     answered.kind, answered.text = "private", answered.text + "x"
     answered.usage["fetched_tokens"] = answered.usage["prompt_tokens"]
+    answered.usage |= {"is_template_current": True, "template_version": 0}
     record.revoked_node, record.revoked_at = 0, INJECTED_AT - PACKET_LIFETIME_S - 0.1
     variants = answered.variants[:1] * 2
     record.exchanges.append(

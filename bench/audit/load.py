@@ -5,8 +5,7 @@ import time
 
 from bench.audit.client import send_request
 from bench.audit.mesh import Mesh
-from bench.audit.operator import TEMPLATE_NAME
-from bench.audit.record import CANARY, Exchange, Messages
+from bench.audit.record import CANARY, TEMPLATE_NAME, Exchange, Messages
 
 WORDS = "the door lamp water key rule room open night floor café 温度 heat, guest. 22:00 bicycle window".split()  # noqa: SIM905
 KINDS = ["marked"] * 6 + ["marked_inside", "published", "published_part", "extended", "model", "private", "guess"]

@@ -10,6 +10,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
+from bench.audit.disk_image import DiskImage
 from bench.audit.memory_scan import MemoryScanner, build_library
 from bench.audit.packet_checks import CALLS_FILE_NAME
 from bench.audit.record import DEFAULT_NEIGHBOR_COUNT, Record
@@ -19,6 +20,8 @@ from bench.harness.lab_mesh import parse_metrics, read_url, run_process, wait_un
 SOCKET_CALLS = "connect,sendto,sendmsg,sendmmsg,setsockopt"
 # strace slows a node down, so only this one runs under it.
 TRACED_NODE = 1
+# For the file system's journal, and the flash that a node leaves free.
+IMAGE_RESERVE_BYTES = 400_000_000
 
 
 def run_kvmesh(binary: Path, *arguments: object) -> Any:
@@ -39,7 +42,12 @@ class Node:
         self.is_traced, self.exit_stack = is_traced, exit_stack
         self.data_directory, self.config_path = directory / "data", directory / "kvmesh.toml"
         self.memory_scanner = MemoryScanner(directory)
+        self.disk_image: DiskImage | None = None
         self.process: subprocess.Popen[bytes]
+
+    def create_disk_image(self, size_bytes: int) -> None:
+        self.disk_image = DiskImage(self.directory / "disk.img", self.data_directory, size_bytes)
+        self.exit_stack.callback(self.disk_image.extract_files)
 
     def is_running(self) -> bool:
         return self.process.poll() is None
@@ -93,6 +101,8 @@ class Mesh:
             is_traced = index == TRACED_NODE and bool(shutil.which("strace"))
             node = Node(directory / f"node-{index}", f"http://{ip}:{http_port}", binary, is_traced, exit_stack)
             self.write_config(node, f"{ip}:{mesh_port}", options.model)
+            if getattr(options, "power_loss", False):
+                node.create_disk_image(2 * self.cache_budget_bytes + IMAGE_RESERVE_BYTES)
             arguments = ("--config", node.config_path, "--label", index, "--keep-invitation")
             is_open = index >= options.nodes - open_count
             run_kvmesh(binary, "join", self.open_invitation_path if is_open else invitation_path, *arguments)

@@ -11,11 +11,9 @@ from typing import Any
 
 from bench.audit.faults import MAX_LINK_FAULT_S, FaultInjector
 from bench.audit.mesh import Mesh, run_kvmesh
-from bench.audit.record import NEVER, Change, Observation
+from bench.audit.record import NEVER, TEMPLATE_NAME, Change, Observation
 from bench.harness.lab_mesh import TIMEOUT_S
 
-# Prompts use this template, which alternates between the record's published_texts.
-TEMPLATE_NAME = "house"
 # Each version of this template has a unique text, which a search of the nodes' files can find.
 NOTICE_NAME = "notice"
 SPREAD_LIMIT_S = 60.0

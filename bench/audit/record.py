@@ -11,10 +11,13 @@ CANARY = "zqsecret"
 # The canary with the conversation's number. No other node's memory may contain it.
 SECRET_PATTERN = re.compile(CANARY.encode() + rb"[0-9a-f]{12}")
 
+# Prompts use this template, which alternates between the record's published_texts.
+TEMPLATE_NAME = "house"
+
 PARTITION_ACTIONS = {"partition", "block_sending", "block_receiving"}
 # The faults that replace a node's cache and records, with nothing or with an old copy.
 ERASING_ACTIONS = {"wipe", "restore"}
-STOPPING_ACTIONS = {"kill", "terminate", "forge", *ERASING_ACTIONS}
+STOPPING_ACTIONS = {"kill", "power_loss", "terminate", "forge", *ERASING_ACTIONS}
 
 DEFAULT_NEIGHBOR_COUNT = 24
 

@@ -7,7 +7,7 @@ from functools import partial
 
 from bench.audit.load import create_text
 from bench.audit.mesh import run_kvmesh
-from bench.audit.operator import TEMPLATE_NAME
+from bench.audit.record import TEMPLATE_NAME
 from bench.audit.scenario import Scenario, create_messages
 from bench.audit.stand_in import run_stand_in
 from bench.harness.lab_mesh import read_url
@@ -73,7 +73,7 @@ def edit_in_halves(scenario: Scenario, name: str, fault: str, uses_two_computers
 
 
 def run_merge_scenario(scenario: Scenario) -> None:
-    """Parts of the mesh save edits in turn, and all but one copy of the last are wiped. All nodes must get every edit."""
+    """Parts of the mesh save edits in turn, and one copy of the last remains. All nodes must get every edit."""
     cases = [("kill", False), ("kill", True), ("partition", False), ("partition", True)]
     for number, (fault, uses_two_computers) in enumerate(cases):
         edit_in_majorities(scenario, f"confirmed{number}", fault, uses_two_computers)

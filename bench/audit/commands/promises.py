@@ -94,6 +94,7 @@ def main() -> int:
     )
     parser.add_argument("--model", type=Path, help="a GGUF file (default: the stand-in engine)")
     parser.add_argument("--dishonest", action="store_true", help="one member signs and serves wrong state")
+    parser.add_argument("--power-loss", action="store_true", help="nodes also lose unsynced writes; needs root")
     parser.add_argument("--nodes", type=int, choices=range(5, 251), metavar="5..250", default=12)
     parser.add_argument("--neighbor-count", type=int, default=DEFAULT_NEIGHBOR_COUNT, help="of each node")
     parser.add_argument("--clients", type=int, help="concurrent conversations (default: one per node)")
