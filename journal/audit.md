@@ -840,9 +840,27 @@ Another model read that reviewer's own three changes. `fa543448` only follows th
 `0704ec35` is accepted, but weaker in one respect: a peer that sent the first packet is ignored even if box 10 probes it afterwards.
 
 The audit took the documented error event of a stopping box for a framing error and for answer text. The model that found this proposed the change: the event now counts as the request's error, which passes only if the box was stopped.
-Without an independent review: the commits that say "Change a test" from `b1b3737d` on, `21ca3f0c`, `a985b2dd`, `5afdf4b3`, `672f50cc` and `e351ecc2`.
-
-`audit features merge` and `catch-up` still expect three of six boxes to confirm an edit, which the quorum refuses. They need replacements.
 
 Fuzz seeds 40000 to 41499 ran on `06d8f986`, and four failed. 40172 and 41421 have late catalogs, by up to 113 s, and pass after `af365639`, perhaps only by their timing. 40636 still has a prompt that is 1.3 s late. None is traced.
-40116 is the checker's error: a confirmed staging survived, but the checker also expected the text of an earlier, unconfirmed publication, whose only copy was lost.
+40116 was the checker's error. A power cut 0.3 s after an unconfirmed publication left its entry on every node, and its text on none. A later staging was confirmed and survived, but the checker also expected that text in effect.
+It now expects exactly the previous text, and only if the edit is unconfirmed and no member holds it whole. The first attempt assumed that the entry was lost, and the seed still failed.
+
+## Tests changed from `b1b3737d` to `e5087d37`
+
+A model that had written none of them read these commits, and five earlier ones that had no review.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| `21ca3f0c`, `a985b2dd` | The cases of S29 and P116 must pass | **Stricter.** Their bodies are unchanged |
+| `b1b3737d` | A box's packets to its own address do not count as a member that it has asked | Accepted. They could hide a member that was not asked |
+| `8da637ed` | A large mesh begins no read without a request in its first minute | Accepted. The tolerance of 20 is the same, and the first minute is asserted exactly |
+| `06d8f986` | Damage to `state/handshakes` need not be detected | Accepted. No source file names it any more |
+| `720ef41f` | The package tests keep SmolLM2-135M | Equal. No package test therefore runs the default model |
+| `5afdf4b3` | After a failure, the prompt names the missing tool | Accepted. It injects no fault, and the assertions are the same. The old prompt no longer produced a call |
+| `672f50cc` | Several copies of the fixture are damaged at once | Accepted. Any panic counts as a detection, so a timeout under load could pass a file, as before |
+| `72a972ba` | An error event is the request's error | Accepted. The text before it is still compared, and a box that was not stopped still fails. Events after it are not read |
+| `a60abee7` | The simulator saves credentials on the zone's clock | Accepted. It changes only the setup |
+| `e351ecc2` | Two mutants follow the sync protocol | **Objected.** Their patterns match, but `audit mutants` does not compile: another mutant names `Topic::Template`, which is gone. The mutants of confirmations change only the records' code, so none tests the log's |
+
+The scenarios `merge` and `catch-up` of `audit features` expected three of six boxes to confirm an edit. `merge` keeps its halves, whose edits must now exit with 3 and still merge, with the latest in effect also for two computers.
+It adds changing majorities, after which one copy of the last confirmed edit remains. `catch-up` stops two boxes instead of three. `collusion` failed in its setup, on a missing directory.
