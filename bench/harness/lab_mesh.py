@@ -106,20 +106,35 @@ class Node:
     # None while the lab is the parent.
     process: subprocess.Popen[bytes] | None = None
 
+    def __post_init__(self) -> None:
+        # `command` can get a wrapper.
+        self.executable = self.command[0]
+
     def publish_template(self, output_directory: Path, name: str, text: str) -> None:
         """output_directory is that of run_mesh."""
         text_path = output_directory / f"{name}.txt"
         text_path.write_text(text)
+        self.run_operator_command(output_directory, "template", "publish", str(text_path), "--name", name)
+
+    def run_operator_command(self, output_directory: Path, *arguments: str) -> Any:
+        """Return the result of a command that changes the mesh. output_directory is that of run_mesh."""
         operator_key = json.loads((output_directory / "cluster.json").read_text())["operator_key"]
-        command = [self.command[0], "template", "publish", str(text_path), "--name", name, "--yes"]
+        command = [self.executable, *arguments, "--yes", "--json"]
         command += ["--operator-key", operator_key, "--data-directory", str(self.data_directory)]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        with (output_directory / "commands.log").open("a") as log:
+            return json.loads(subprocess.check_output(command, stderr=log))
 
     def restart(self) -> None:
+        self.stop()
+        self.start()
+
+    def stop(self) -> None:
         os.kill(self.pid, signal.SIGTERM)
         if self.process:
             self.process.wait()
         wait_until(lambda: not Path(f"/proc/{self.pid}").exists(), "the node has exited")
+
+    def start(self) -> None:
         process = self.exit_stack.enter_context(run_process(self.command, stderr=subprocess.DEVNULL))
         self.process, self.pid = process, process.pid
         wait_until(lambda: process.poll() is not None or read_url(f"{self.url}/healthz"), "the node is ready")

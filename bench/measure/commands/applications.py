@@ -1,171 +1,240 @@
-"""Run Home Assistant or Open WebUI against a box with the real model, and print the waits.
+"""Run Home Assistant and Open WebUI against a mesh with client profiles, and print the waits.
 
-EXECUTABLE is `hass` or `open-webui` from the application's PyPI package. Both can contact other hosts, so run this
-in a network namespace: unshare --net sh -c 'ip link set lo up && python3 -m bench measure applications ...'
+The executables are `hass` and `open-webui` from PyPI. Both can contact other hosts, so run this in a network
+namespace: unshare --net sh -c 'ip link set lo up && python3 -m bench measure applications ...'
+
+A wait lasts from the user's input until the box's first text or complete call. Each box but the first is one run.
+Each answer is then compared with that of a box without a cache.
 """
 
 import argparse
-import os
+import json
+import random
 import shutil
-import socket
+import statistics
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections import defaultdict
+from collections.abc import Callable
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Any
 
-import httpx
-from playwright.sync_api import sync_playwright
-
+from bench.harness.applications import INTEGRATIONS, HomeAssistant, run_home_assistant, run_open_webui
+from bench.harness.chat_proxy import ChatProxy, Exchange, request_answer, run_proxy
 from bench.harness.lab_mesh import (
     BINARY_DIRECTORY,
-    TIMEOUT_S,
+    DEFAULT_MODEL_PATH,
     Node,
-    parse_metrics,
     read_peak_rss_mb,
     read_url,
     run_mesh,
-    run_process,
     wait_until,
 )
-from bench.harness.real_model import create_system_text
+from bench.harness.memory import create_memory_size_wrapper
+from bench.measure.homes import AREAS, Home, create_device, create_home, record_requests, send_demonstration_commands
 
-PREFILL_TOKENS_PER_S = 43
-PORT = 8123
-URL = f"http://127.0.0.1:{PORT}"
-HOUSE_TEXT = create_system_text(1)
-HOME_ASSISTANT_CONFIGURATION = "config:\nconversation:\ndemo:\n"
-OPEN_WEBUI_ENVIRONMENT = {
-    "WEBUI_AUTH": "false",
-    "WEBUI_SECRET_KEY": "key-of-the-measurement",
-    "DEFAULT_MODELS": "house",
-    # SmolLM2-135M often repeats itself until the context is full.
-    "DEFAULT_MODEL_PARAMS": '{"max_tokens": 200}',
-    "OFFLINE_MODE": "true",
-    "ENABLE_OPENAI_API": "false",
-    # The default engine downloads a model.
-    "RAG_EMBEDDING_ENGINE": "ollama",
-}
+PREPARATION_TIMEOUT_S = 7200
+IDLE_TIME_S = 15
+CHAT_TOPICS = ["noise", "bicycles", "pets", "the laundry", "guests", "parcels", "barbecues", "rubbish", "fire", "keys"]
 
 
-def read_metrics(node: Node) -> dict[str, float]:
-    return parse_metrics(httpx.get(f"{node.url}/metrics").text)
+@dataclass
+class Measurement:
+    args: argparse.Namespace
+    directory: Path
+    office: Node
+    flats: list[Node]
+    proxy: ChatProxy
+    # The arguments of the commands that published the template and the profiles.
+    publications: list[list[str]] = field(default_factory=list)
+    # By case: the wait and the request of each run.
+    results: dict[str, list[tuple[float, Exchange]]] = field(default_factory=lambda: defaultdict(list))
+
+    def publish(self, *arguments: str) -> None:
+        self.publications.append(list(arguments))
+        self.office.run_operator_command(self.directory, *arguments)
+
+    def publish_profiles(self) -> None:
+        with run_home_assistant(self.args.home_assistant, self.directory / "hass-office") as home_assistant:
+            for integration in self.args.integrations:
+                agent_id = home_assistant.add_agent(self.proxy.url, integration)
+                with record_requests(self.office, self.proxy, self.directory / integration):
+                    send_demonstration_commands(home_assistant, agent_id)
+                self.publish("client", "publish", integration, str(self.directory / integration))
+        if self.args.open_webui:
+            with record_requests(self.office, self.proxy, self.directory / "open-webui"):
+                for name in ("open-webui-office-1", "open-webui-office-2"):
+                    with run_open_webui(self.args.open_webui, self.directory / name, self.proxy.url) as chat:
+                        self.wait_for_exchange(partial(chat.send_message, "Hello."))
+                        time.sleep(2)
+            self.publish("client", "publish", "open-webui", str(self.directory / "open-webui"))
+
+    def wait_until_prepared(self) -> None:
+        start_time = time.monotonic()
+        while time.monotonic() < start_time + PREPARATION_TIMEOUT_S:
+            time.sleep(IDLE_TIME_S)
+            profiles = [profile for flat in self.flats for profile in fetch_node_status(flat)["client_profiles"]]
+            if all(0 < profile["token_count"] == profile["saved_token_count"] for profile in profiles):
+                token_count = sum(profile["token_count"] for profile in profiles) // len(self.flats)
+                print(f"Prepared {token_count} tokens in {time.monotonic() - start_time:.0f} s", flush=True)
+                return
+        raise TimeoutError(f"the profiles were not prepared within {PREPARATION_TIMEOUT_S} s")
+
+    def wait_for_exchange(self, send_input: Callable[[], None]) -> Exchange:
+        index = len(self.proxy.exchanges)
+        send_input()
+        wait_until(lambda: len(self.proxy.exchanges) > index, "the application has sent a request")
+        return self.proxy.exchanges[index]
+
+    def measure_case(self, case: str, send_input: Callable[[], None]) -> None:
+        """send_input returns once the answer is complete."""
+        start_time = time.monotonic()
+        exchange = self.wait_for_exchange(send_input)
+        wait_s = (exchange.answer.output_time or time.monotonic()) - start_time
+        self.results[case].append((wait_s, exchange))
+        with (self.directory / "exchanges.jsonl").open("a") as log:
+            print(json.dumps([case, wait_s, vars(exchange.answer), exchange.body]), file=log)
+
+    def measure_command(
+        self, case: str, home_assistant: HomeAssistant, agent_id: str, flat: Node, home: Home, state: str = "on"
+    ) -> None:
+        self.proxy.box_url = flat.url
+        home_assistant.set_devices(home.devices)
+        time.sleep(IDLE_TIME_S / len(self.flats))
+        text = f"Turn {state} the {home.devices[0].name.lower()}."
+        self.measure_case(case, partial(home_assistant.send_command, agent_id, text, home.satellite_area))
+
+    def measure_households(self, home_assistant: HomeAssistant, agent_ids: dict[str, str]) -> None:
+        homes = [create_home(f"{self.args.seed} {index}", is_fully_equipped=True) for index in range(len(self.flats))]
+
+        def measure_round(case: str, state: str = "on") -> None:
+            for integration, agent_id in agent_ids.items():
+                for flat, home in zip(self.flats, homes, strict=True):
+                    self.measure_command(f"`{integration}`: {case}", home_assistant, agent_id, flat, home, state)
+
+        measure_round("the first command")
+        rng = random.Random(self.args.seed)
+        for home in homes:
+            home.satellite_area = rng.choice([area for area in AREAS if area != home.satellite_area])
+        measure_round("another room")
+        for home in homes:
+            home.devices.append(create_device(rng, "light", home.devices))
+        measure_round("one more device")
+        measure_round("the next command", "off")
+        integration, agent_id = next(iter(agent_ids.items()))
+        for index, flat in enumerate(self.flats if self.args.open_webui else []):
+            case = f"`{integration}`: before the chat"
+            self.measure_chat(index, partial(self.measure_command, case, home_assistant, agent_id, flat, homes[index]))
+
+        self.compare_answers()
+        edit_path, start_time = self.directory / "edit.txt", time.monotonic()
+        edit_path.write_text(f"The lift is out of order on Friday.\n{self.args.house_text.read_text()}")
+        self.publish("template", "publish", str(edit_path), "--name", "house", "--when-ready")
+        print(f"The edit was activated after {time.monotonic() - start_time:.0f} s", flush=True)
+        measure_round("after a staged edit")
+
+    def measure_chat(self, index: int, send_voice_command: Callable[[], None]) -> None:
+        self.proxy.box_url = self.flats[index].url
+        with run_open_webui(self.args.open_webui, self.directory / f"open-webui-{index}", self.proxy.url) as chat:
+
+            def ask_question(topic: str) -> None:
+                chat.send_message(f"What do the house rules say about {topic}?")
+                chat.wait_for_answer()
+
+            send_voice_command()
+            self.measure_case("Open WebUI: the first message", partial(ask_question, CHAT_TOPICS[0]))
+            for topic in CHAT_TOPICS[1:] if index == 0 else []:
+                time.sleep(IDLE_TIME_S)
+                self.measure_case("Open WebUI: nine more messages", partial(ask_question, topic))
+
+    def measure_other_homes(self, home_assistant: HomeAssistant, agent_ids: dict[str, str]) -> None:
+        """Each home gets a box that has answered nothing since the publication."""
+        for flat in self.flats:
+            flat.stop()
+            shutil.copytree(flat.data_directory, flat.data_directory.with_suffix(".copy"))
+            flat.start()
+        for index in range(self.args.other_home_count):
+            flat, home = self.flats[index % len(self.flats)], create_home(f"{self.args.seed} {index}")
+            for integration, agent_id in agent_ids.items():
+                self.measure_command(f"`{integration}`: other homes", home_assistant, agent_id, flat, home)
+            flat.stop()
+            shutil.rmtree(flat.data_directory)
+            shutil.copytree(flat.data_directory.with_suffix(".copy"), flat.data_directory)
+            flat.start()
+
+    def compare_answers(self) -> None:
+        """Repeat the requests since the last publication on a new box that stores no block."""
+        directory = self.directory / f"reference-{len(self.publications)}"
+        context_tokens = json.loads(read_url(f"{self.flats[0].url}/api/ps") or "")["models"][0]["context_length"]
+        options = ["--nodes=1", "--flash-mb=0.01", f"--context-tokens={context_tokens}"]
+        mesh = run_mesh(
+            self.args.binary_directory, directory, *options, policy="local-only", model_path=self.args.model
+        )
+        with mesh as (box,):
+            for arguments in self.publications:
+                box.run_operator_command(directory, *(word for word in arguments if word != "--when-ready"))
+            for case, results in self.results.items():
+                waits_s, counts = [], []
+                equal_count = 0
+                for wait_s, exchange in results:
+                    answer = request_answer(box.url + exchange.path, exchange.body | {"cache_prompt": False})
+                    equal_count += answer == exchange.answer
+                    waits_s.append(wait_s)
+                    counts.append(exchange.answer.sources.get("computed_tokens"))
+                error_count = sum(exchange.answer.error is not None for _, exchange in results)
+                cells = [format_values(waits_s, ".1f"), format_values([count for count in counts if count], ".0f")]
+                print(f"| {case} | {' | '.join(cells)} | {error_count} | {equal_count} of {len(results)} |", flush=True)
+        self.results.clear()
 
 
-@contextmanager
-def run_application(command: list[str], directory: Path, path: str, **environment: str) -> Iterator[None]:
-    """Start command, and wait until it serves path."""
-    with (directory / "application.log").open("w") as log:
-        options = {"stdout": log, "stderr": log, "cwd": directory, "env": os.environ | environment}
-        with run_process(command, **options) as process:
-            wait_until(lambda: process.poll() is not None or read_url(URL + path), f"{command[0]} is ready")
-            yield
+def fetch_node_status(node: Node) -> Any:
+    return json.loads(read_url(f"{node.url}/status") or "")["node"]
 
 
-def post_json(client: httpx.Client, path: str, **fields: Any) -> Any:
-    return client.post(path, json=fields).raise_for_status().json()
-
-
-def complete_flow(client: httpx.Client, path: str, handler: Any, *steps: dict[str, Any]) -> Any:
-    """Submit the forms of one of Home Assistant's set-up dialogs."""
-    flow = post_json(client, path, handler=handler)
-    for fields in steps:
-        flow = post_json(client, f"{path}/{flow['flow_id']}", **fields)
-    assert flow["type"] == "create_entry", flow
-    return flow
-
-
-def sign_in(client: httpx.Client) -> None:
-    user = {"name": "Resident", "username": "resident", "password": "password-of-the-measurement"}
-    code = post_json(client, "/api/onboarding/users", client_id=f"{URL}/", language="en", **user)["auth_code"]
-    grant = {"grant_type": "authorization_code", "code": code, "client_id": f"{URL}/"}
-    client.headers["Authorization"] = f"Bearer {client.post('/auth/token', data=grant).json()['access_token']}"
-    wait_until(lambda: client.get("/api/config").json()["state"] == "RUNNING", "Home Assistant has started")
-
-
-def add_agent(client: httpx.Client, node: Node, integration: str) -> str:
-    """Add a conversation agent with device control, and return its entity ID."""
-
-    def list_agents() -> set[str]:
-        entity_ids = (state["entity_id"] for state in client.get("/api/states").json())
-        return {entity_id for entity_id in entity_ids if entity_id.startswith("conversation.")}
-
-    old_agents, path = list_agents(), "/api/config/config_entries"
-    if integration == "ollama":
-        entry_id = complete_flow(client, f"{path}/flow", integration, {"url": node.url})["result"]["entry_id"]
-        fields = {"name": "Box", "model": "house", "llm_hass_api": ["assist"]}
-        complete_flow(client, f"{path}/subentries/flow", [entry_id, "conversation"], fields)
-    else:
-        complete_flow(client, f"{path}/flow", integration, {"base_url": f"{node.url}/v1"}, {"chat_model": "house"})
-    wait_until(lambda: list_agents() - old_agents, "the agent exists")
-    return (list_agents() - old_agents).pop()
-
-
-def measure_home_assistant(executable: str, node: Node, directory: Path) -> None:
-    (directory / "configuration.yaml").write_text(HOME_ASSISTANT_CONFIGURATION)
-    command = [executable, "--config", str(directory), "--skip-pip"]
-    application = run_application(command, directory, "/api/onboarding")
-    with application, httpx.Client(base_url=URL, timeout=TIMEOUT_S) as client:
-        sign_in(client)
-        for integration in ("ollama", "llama_cpp"):
-            agent_id = add_agent(client, node, integration)
-            conversation: dict[str, str] = {}
-            cases = ("First command", "Second command", "Next turn", "After an edit of the house text")
-            for case, room in zip(cases, ("kitchen", "bed", "ceiling", "office"), strict=True):
-                if case.startswith("After"):
-                    node.publish_template(directory.parent, "house", f"{HOUSE_TEXT}\nRevised for {integration}.")
-                time.sleep(180 if case.startswith("After") else 10)
-                fields = {"agent_id": agent_id, "text": f"Turn on the {room} lights.", **conversation}
-                # A command that calls a tool makes several requests, and all their waits count.
-                previous_total_s = read_metrics(node)["ttft_seconds_sum"]
-                result = post_json(client, "/api/conversation/process", **fields)
-                if result["response"]["response_type"] == "error":
-                    print(f"| `{integration}`: {case} | {result['response']['speech']['plain']['speech']} |")
-                else:
-                    print_row(f"`{integration}`: {case}", read_metrics(node)["ttft_seconds_sum"] - previous_total_s)
-                conversation = {"conversation_id": result["conversation_id"]} if case.startswith("Second") else {}
-
-
-def measure_open_webui(executable: str, node: Node, directory: Path) -> None:
-    command = [executable, "serve", "--host", "127.0.0.1", "--port", str(PORT)]
-    environment = {"DATA_DIR": str(directory), "OLLAMA_BASE_URL": node.url, **OPEN_WEBUI_ENVIRONMENT}
-    with run_application(command, directory, "/health", **environment), sync_playwright() as playwright:
-        page = playwright.chromium.launch(executable_path=shutil.which("chromium")).new_page()
-        page.set_default_timeout(1000 * TIMEOUT_S)
-        page.goto(URL)
-        page.get_by_role("button", name="Okay, Let's Go!").click()
-        questions = ["Explain the house rules.", "And on Sunday?", "Who cleans the stairs?", "Hello!"]
-        for turn, (question, delay_s) in enumerate(zip(questions, (0, 5, 25, 120), strict=True), start=1):
-            time.sleep(delay_s)
-            page.locator("#chat-input").fill(question)
-            start_time = time.monotonic()
-            page.keyboard.press("Enter")
-            page.locator("#response-content-container").nth(turn - 1).get_by_role("paragraph").first.wait_for()
-            print_row(f"Turn {turn}, {delay_s} s after the last answer", time.monotonic() - start_time)
-            page.locator(".regenerate-response-button").nth(turn - 1).wait_for(state="attached")
-            page.screenshot(path=directory / f"turn-{turn}.png")
-
-
-def print_row(case: str, ttft_s: float) -> None:
-    print(f"| {case} | {ttft_s:.1f} |", flush=True)
+def format_values(values: list[float], specification: str) -> str:
+    if len(values) > 5:
+        values = sorted(values)
+        percentiles = {"p50": statistics.median(values), "p90": values[-1 - len(values) // 10], "max": values[-1]}
+        return ", ".join(f"{name} {value:{specification}}" for name, value in percentiles.items())
+    return ", ".join(format(value, specification) for value in values)
 
 
 def main() -> None:
-    applications = {"home-assistant": measure_home_assistant, "open-webui": measure_open_webui}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("application", choices=applications)
-    parser.add_argument("executable", metavar="EXECUTABLE")
+    parser.add_argument("--home-assistant", required=True, metavar="EXECUTABLE")
+    parser.add_argument("--household-release", metavar="EXECUTABLE", help="the flats' Home Assistant, if another")
+    parser.add_argument("--open-webui", metavar="EXECUTABLE")
+    parser.add_argument("--integrations", nargs="+", choices=INTEGRATIONS, default=INTEGRATIONS)
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--binary-directory", type=Path, default=BINARY_DIRECTORY)
+    parser.add_argument("--model", type=Path, default=DEFAULT_MODEL_PATH)
+    parser.add_argument("--house-text", type=Path, required=True)
+    parser.add_argument("--memory-mb", type=int, help="the RAM that the boxes assume")
+    parser.add_argument("--seed", default="1")
+    parser.add_argument("--other-home-count", type=int, help="measure only first commands, of homes with random tools")
+    parser.add_argument("lab_options", nargs="*", default=["--nodes=4", "--prefill-tokens-per-s=43"], help="after --")
     args = parser.parse_args()
-    if [name for _, name in socket.if_nameindex()] != ["lo"]:
-        parser.error("the network namespace has an interface other than lo")
-    options = ["--nodes", "1", "--prefill-tokens-per-s", str(PREFILL_TOKENS_PER_S)]
-    with run_mesh(args.binary_directory, args.output_directory, *options, policy="default") as (node,):
-        node.publish_template(args.output_directory, "house", HOUSE_TEXT)
-        directory = args.output_directory.resolve() / args.application
-        directory.mkdir()
-        wait_until(lambda: read_metrics(node)["background_compute_seconds_total"] > 20, "the house text is computed")
-        print("| Case | TTFT (s) |\n| --- | --- |")
-        applications[args.application](args.executable, node, directory)
-        print(f"\nPeak RSS of the box: {read_peak_rss_mb(node.pid):.0f} MB")
+    directory = args.output_directory.resolve()
+    with ExitStack() as stack:
+        mesh = run_mesh(args.binary_directory, directory, *args.lab_options, policy="default", model_path=args.model)
+        office, *flats = stack.enter_context(mesh)
+        for node in [office, *flats] if args.memory_mb else []:
+            node.command = [*create_memory_size_wrapper(args.memory_mb), *node.command]
+            node.restart()
+        measurement = Measurement(args, directory, office, flats, stack.enter_context(run_proxy(office.url)))
+        measurement.publish("template", "publish", str(args.house_text.resolve()), "--name", "house")
+        measurement.publish_profiles()
+        home_assistant = stack.enter_context(
+            run_home_assistant(args.household_release or args.home_assistant, directory / "hass-flat")
+        )
+        agent_ids = {name: home_assistant.add_agent(measurement.proxy.url, name) for name in args.integrations}
+        measurement.wait_until_prepared()
+        print("| Case | Waits (s) | Computed tokens | Errors | Equal without a cache |\n" + "| --- " * 5 + "|")
+        if args.other_home_count:
+            measurement.measure_other_homes(home_assistant, agent_ids)
+        else:
+            measurement.measure_households(home_assistant, agent_ids)
+        measurement.compare_answers()
+        print(f"Peak RSS of a box: {max(read_peak_rss_mb(flat.pid) for flat in flats):.0f} MB")
