@@ -25,6 +25,10 @@ impl Budget {
         };
     }
 
+    pub fn refund(&mut self, limit: BudgetLimit, amount: f64, now_s: f64) {
+        self.spend(limit, -amount.min(self.get_debt(limit, now_s)), now_s);
+    }
+
     pub fn is_exhausted(&self, limit: BudgetLimit, now_s: f64) -> bool {
         self.get_debt(limit, now_s) >= limit.burst
     }

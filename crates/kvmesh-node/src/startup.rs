@@ -189,6 +189,7 @@ impl NodeState {
             budgets.clone(),
             work.clone(),
             prefiller.clone(),
+            household.clone(),
         ));
         let advertisements = Arc::new(Advertisements::new(
             env.clone(),

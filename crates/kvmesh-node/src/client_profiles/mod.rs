@@ -23,6 +23,7 @@ use self::plan::{Plan, PlanSource, PlannedBlock};
 use crate::background::budgets::BackgroundBudgets;
 use crate::cache::{BlockCache, WriteRequest};
 use crate::environment::Environment;
+use crate::household::Household;
 use crate::prompt::prefill::{Goal, Prefill, Prefiller, SimilarBlock};
 use crate::scheduling::sequence::EngineSequence;
 use crate::scheduling::work_queue::WorkQueue;
@@ -52,6 +53,7 @@ pub struct ProfilePreparer {
     budgets: Arc<BackgroundBudgets>,
     work: Arc<WorkQueue>,
     prefiller: Arc<Prefiller>,
+    household: Arc<Household>,
     #[new(default)]
     state: Mutex<State>,
     #[new(default)]
@@ -181,8 +183,8 @@ impl ProfilePreparer {
         Ok(())
     }
 
-    /// Charges also for a block that a prompt has computed, because other boxes can observe when the
-    /// budget is exhausted. Returns `false` if it is.
+    /// Charges also for a block that a prompt or a rebuild has computed, because other boxes can
+    /// observe when the budget is exhausted. Returns `false` if it is.
     fn charge_block(&self, block: &PlannedBlock) -> bool {
         if self.is_charged(block) {
             return true;
@@ -195,6 +197,9 @@ impl ProfilePreparer {
         (self.budgets)
             .charge_write((token_count * self.env.model_info.state_bytes_per_token) as u64);
         self.state.lock().charged_keys.insert(block.id.key);
+        if self.household.refund_block(block.id.key) {
+            self.work.wake_scheduler();
+        }
         true
     }
 

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kvmesh_core::budget::BudgetLimit;
-use kvmesh_core::key::{BLOCK_TOKENS, Scope};
+use kvmesh_core::key::{BLOCK_TOKENS, BlockKey, Scope};
 use kvmesh_core::layout::{Layout, MIN_PRIVATE_PREAMBLE_TOKENS};
 use kvmesh_core::trace::Event;
 use kvmesh_engine::EngineError;
@@ -28,8 +28,11 @@ const NEXT_TURN_LIMIT: BudgetLimit = BudgetLimit {
     burst: REBUILD_LIMIT.burst / 2.0,
     ..REBUILD_LIMIT
 };
-/// The most time that an idle box spends on one rebuild of its private prefixes. It is the same for
-/// every box, so an operator can wait for it without learning about any household.
+/// An engine that fits more steps into the budget has rebuilt several whole contexts.
+const MAX_CHARGED_STEP_COUNT: usize = 256;
+/// The most time that an idle box spends on one rebuild of its private prefixes, beside the blocks of
+/// client profiles. It is the same for every box, so an operator can wait for it without learning
+/// about any household.
 pub const REBUILD_ALLOWANCE: Duration = Duration::from_secs(REBUILD_LIMIT.burst as u64);
 
 /// One step toward a target. Each step caches a block, so an interruption loses little.
@@ -110,6 +113,21 @@ impl Household {
         !(state.rebuild_budget).is_exhausted(limit, self.env.get_uptime_s())
     }
 
+    /// Call when another budget has paid for the block `key`. Returns whether rebuilding can resume.
+    pub fn refund_block(&self, key: BlockKey) -> bool {
+        let state = &mut *self.state.lock();
+        let was_exhausted = !self.has_budget(state, REBUILD_LIMIT);
+        let now_s = self.env.get_uptime_s();
+        state.charged_steps.retain(|(other_key, duration_s)| {
+            if *other_key == key {
+                (state.rebuild_budget).refund(REBUILD_LIMIT, *duration_s, now_s);
+                self.rebuild_budget_changed.notify_one();
+            }
+            *other_key != key
+        });
+        was_exhausted && self.has_budget(state, REBUILD_LIMIT)
+    }
+
     fn find_step(&self, target: &mut Target, is_rebuild: bool) -> Option<Preparation> {
         let (layout, token_count) = (&target.layout, target.layout.tokens().len());
         let start = target
@@ -163,12 +181,17 @@ impl Household {
             let State {
                 prefixes,
                 rebuild_budget,
+                charged_steps,
                 conversations,
                 ..
             } = &mut *self.state.lock();
             let duration_s = self.env.limit_compute_time_s(started_at.elapsed(), end);
             rebuild_budget.spend(REBUILD_LIMIT, duration_s, self.env.get_uptime_s());
             self.rebuild_budget_changed.notify_one();
+            if charged_steps.len() == MAX_CHARGED_STEP_COUNT {
+                charged_steps.pop_front();
+            }
+            charged_steps.extend(step.list_chain().last().map(|id| (id.key, duration_s)));
             self.env
                 .record_event(Event::BackgroundCompute { duration_s });
             let targets =

@@ -5,7 +5,7 @@ pub mod idle;
 mod likelihood;
 mod prefixes;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +13,7 @@ use std::time::Duration;
 use derive_new::new;
 use kvmesh_core::budget::Budget;
 use kvmesh_core::codec::{decode, encode};
-use kvmesh_core::key::{BlockId, CacheSalt};
+use kvmesh_core::key::{BlockId, BlockKey, CacheSalt};
 use kvmesh_core::layout::{Boundaries, Layout, count_common_tokens};
 use kvmesh_engine::{Message, Prompt, Role, ToolCall, split_answer_prefix};
 use kvmesh_platform::{commit_file, retry_until_success};
@@ -46,6 +46,8 @@ const FOLLOW_UP_PERIOD: Duration = Duration::from_secs(90);
 pub struct State {
     prefixes: PrefixTable,
     rebuild_budget: Budget,
+    /// The block and the duration in seconds of the latest steps that the budget paid for, oldest first.
+    charged_steps: VecDeque<(BlockKey, f64)>,
     /// Newest first.
     conversations: Vec<Conversation>,
     /// The file is unreadable so far, and must not be overwritten.

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use kvmesh_clients::{DerivationOptions, Recording, derive_profile};
 use kvmesh_engine::{Message, Prompt, Role};
-use kvmesh_node::{CompletionEvent, CompletionRequest, ProfileVersion, TokenSources};
+use kvmesh_node::{
+    CompletionEvent, CompletionRequest, ProfileVersion, REBUILD_ALLOWANCE, TokenSources,
+};
 use kvmesh_sim::run_simulation;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
@@ -245,6 +247,34 @@ fn devices_before_a_changing_line_are_rebuilt_on_a_staged_text() {
             .await;
         sleep_seconds(1).await;
         let token_count = send_at(30).await;
+        assert!(token_count < DEVICE_TOKENS / 2, "{token_count}");
+    });
+}
+
+#[test]
+fn prepared_blocks_do_not_exhaust_the_rebuild_budget_of_a_slow_box() {
+    run_simulation(async {
+        let mut settings = Settings {
+            cache_budget_bytes: 200_000_000,
+            ..Settings::with_realistic_engine()
+        };
+        let tokens_per_s = (4 * TOOL_TOKENS) as f64 / (1.5 * REBUILD_ALLOWANCE.as_secs_f64());
+        settings.engine.prefill_tokens_per_s = Some(tokens_per_s);
+        let mesh = TestMesh::start(3, settings).await;
+        mesh.publish_template("house", &create_house_text("rule"))
+            .await;
+        publish_profile(&mesh, "voice", FLAT.tool_names).await;
+        for _ in 0..2 {
+            send_command(&mesh, FLAT, "rule").await;
+        }
+        // Refills the background budget.
+        sleep_seconds(3 * 86_400).await;
+        mesh.stage_template("house", &create_house_text("edit"))
+            .await;
+        sleep_seconds(3600).await;
+        mesh.publish_template("house", &create_house_text("edit"))
+            .await;
+        let token_count = send_command(&mesh, FLAT, "edit").await;
         assert!(token_count < DEVICE_TOKENS / 2, "{token_count}");
     });
 }
