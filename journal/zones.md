@@ -53,8 +53,6 @@ The cause was not traced. Each zone learns a template's demand by itself, which 
 
 ## Limits
 
-- `publish --when-ready` stops after the staging while a zone is unreachable. `template activate` then continues.
-- An edit's preview checks the context sizes of the command's own zone only.
 - A command fetches each zone's member list several times, through its one box.
 - A gateway is trusted to report its zone's confirmation, as the command's own box is.
 - A zone whose gateways all have another model, or sharing off, has no origin, so each box computes published texts itself. The building view warns of that.

@@ -1,5 +1,6 @@
 //! The paths and JSON bodies that operator commands share with a box.
 
+use kvmesh_net::operator::ContextGroup;
 use serde::{Deserialize, Serialize};
 
 use crate::status::site::GatewayTokens;
@@ -32,6 +33,8 @@ pub struct PreviewRequest {
     /// Whether the text may exceed the context of other boxes.
     #[serde(default)]
     pub ignores_small_contexts: bool,
+    #[serde(default)]
+    pub other_zone_contexts: Vec<ContextGroup>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -43,10 +46,51 @@ pub struct Preview {
     pub invalidated_token_count: usize,
     /// For the tokens that are not reused, at the box's measured rate.
     pub compute_time_s: Option<f64>,
-    /// One for each client profile that is prepared on the template.
-    pub household_costs: Vec<HouseholdCost>,
     /// The same for the rest of the box's context.
     pub context_time_s: Option<f64>,
+    /// One for each client profile that is prepared on the template.
+    #[serde(default)]
+    pub household_costs: Vec<HouseholdCost>,
+    /// The common clients whose prompts fit a box's context with the old text, but not with the new.
+    #[serde(default)]
+    pub excluded_clients: Vec<ExcludedClient>,
+}
+
+impl Preview {
+    /// The time in which an idle box prepares the client profiles on the new text.
+    pub fn compute_profile_time_s(&self) -> f64 {
+        (self.household_costs.iter())
+            .map(|cost| cost.compute_time_s(cost.prepared_token_count))
+            .sum()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ExcludedClient {
+    pub name: String,
+    /// With the new text.
+    pub prompt_token_count: usize,
+    #[serde(flatten)]
+    pub small_contexts: SmallContexts,
+}
+
+/// The boxes whose context has no room for an answer after a prompt.
+#[derive(Serialize, Deserialize)]
+pub struct SmallContexts {
+    pub small_context_box_count: usize,
+    /// Of those boxes.
+    pub min_context_tokens: Option<usize>,
+}
+
+impl<'a> FromIterator<&'a ContextGroup> for SmallContexts {
+    fn from_iter<T: IntoIterator<Item = &'a ContextGroup>>(groups: T) -> Self {
+        let groups = Vec::from_iter(groups);
+        Self {
+            small_context_box_count: (groups.iter())
+                .fold(0, |count, group| group.box_count.saturating_add(count)),
+            min_context_tokens: groups.iter().map(|group| group.context_tokens).min(),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,6 +98,8 @@ pub struct ProfilePreviewRequest {
     pub name: String,
     /// The encoded profile.
     pub text: String,
+    #[serde(default)]
+    pub other_zone_contexts: Vec<ContextGroup>,
 }
 
 /// Of the largest recorded request of a client profile, on one text of a template.
@@ -67,10 +113,8 @@ pub struct HouseholdCost {
     pub prepared_token_count: usize,
     pub prefill_tokens_per_s: f64,
     pub state_bytes_per_token: usize,
-    /// The boxes whose context has no room for an answer after the prompt.
-    pub small_context_box_count: usize,
-    /// Of those boxes.
-    pub min_context_tokens: Option<usize>,
+    #[serde(flatten)]
+    pub small_contexts: SmallContexts,
 }
 
 impl HouseholdCost {

@@ -20,10 +20,13 @@ use kvmesh_records::MeshView;
 use parking_lot::Mutex;
 
 use crate::log::QUORUM_TIMEOUT;
-pub use protocol::{ChangeError, ChangeTarget, EncodedChange, Request, Response, Route};
+pub use protocol::{
+    ChangeError, ChangeTarget, ContextGroup, EncodedChange, Request, Response, Route,
+};
 pub(crate) use reconfiguration::MAX_PROBED_BOX_COUNT;
 pub use requests::{
-    Snapshot, fetch_blob, fetch_snapshot, probe_boxes, read_quorum, restore_change,
+    Snapshot, fetch_blob, fetch_context_sizes, fetch_snapshot, probe_boxes, read_quorum,
+    restore_change,
 };
 pub use zones::{
     MAX_CONCURRENT_ZONE_COUNT, NewZone, ZoneFailure, ZoneTarget, check_zone_failures, find_route,

@@ -82,6 +82,17 @@ pub enum Request {
     Forward { route: Route, request: Bytes },
     /// Is answered with a [`Response::Blob`] by the box's program, which also authorizes it.
     ViewStatus(Bytes),
+    /// Is answered with [`Response::ContextSizes`], for the box's own zone.
+    GetContextSizes,
+}
+
+/// Boxes with one context size.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ContextGroup {
+    pub context_tokens: usize,
+    pub box_count: usize,
+    /// Of the first few.
+    pub labels: Vec<String>,
 }
 
 /// The way to another zone. All requests of one command take the same, and so reach one box.
@@ -109,6 +120,7 @@ pub enum Response {
     Boxes(Vec<NodeId>),
     Gateways(Vec<(SocketAddr, NodeId)>),
     Route(Route),
+    ContextSizes(Vec<ContextGroup>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use kvmesh_log::quorum::ActiveSets;
 use kvmesh_log::{BlobRef, Change, Entry, Register, ZoneId};
 use kvmesh_records::MeshView;
 
-use super::protocol::{ChangeError, ChangeTarget, Request, Response};
+use super::protocol::{ChangeError, ChangeTarget, ContextGroup, Request, Response};
 
 /// What one box has at one time.
 pub struct Snapshot {
@@ -62,6 +62,16 @@ pub async fn fetch_blob(
 ) -> Result<Option<Bytes>, ChangeError> {
     match target.send_request(Request::GetBlob(*blob)).await? {
         Response::Blob(bytes) => Ok(bytes.filter(|bytes| BlobRef::compute(bytes) == *blob)),
+        _ => Err(create_type_error()),
+    }
+}
+
+/// Covers the members of the box's zone, also those that are off.
+pub async fn fetch_context_sizes(
+    target: &impl ChangeTarget,
+) -> Result<Vec<ContextGroup>, ChangeError> {
+    match target.send_request(Request::GetContextSizes).await? {
+        Response::ContextSizes(groups) => Ok(groups),
         _ => Err(create_type_error()),
     }
 }

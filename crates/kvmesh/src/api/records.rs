@@ -9,12 +9,15 @@ use axum::{Json, Router};
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_net::mesh::{MAX_TEMPLATE_BYTES, Mesh};
-use kvmesh_net::operator::ChangeTarget;
+use kvmesh_net::operator::{ChangeTarget, ContextGroup};
 
 use super::body::JsonBody;
+use super::household_cost::list_excluded_clients;
 use super::json_limits::check_count;
 use super::{ApiError, Server};
-use crate::admin_messages::{COMMAND_PATH, CommandMessage, PREVIEW_PATH, Preview, PreviewRequest};
+use crate::admin_messages::{
+    COMMAND_PATH, CommandMessage, PREVIEW_PATH, Preview, PreviewRequest, SmallContexts,
+};
 use crate::model::check_context;
 
 /// Room for the chat format, a short question and a short answer.
@@ -73,12 +76,12 @@ async fn preview_edit(
         .map(encode_text)
         .transpose()?
         .unwrap_or_default();
-    check_member_contexts(
-        &server,
-        tokens.len(),
-        old_tokens.len(),
-        request.ignores_small_contexts,
-    )?;
+    let contexts = server.list_contexts(request.other_zone_contexts);
+    let checked_contexts = match request.ignores_small_contexts {
+        true => &contexts[..1],
+        false => &contexts,
+    };
+    check_member_contexts(checked_contexts, tokens.len(), old_tokens.len())?;
     let block_pairs = tokens
         .chunks(BLOCK_TOKENS)
         .zip(old_tokens.chunks(BLOCK_TOKENS));
@@ -90,7 +93,10 @@ async fn preview_edit(
     let free_token_count = (server.node.model_info().context_tokens).saturating_sub(tokens.len());
     let name = request.name.as_deref().unwrap_or_default();
     Ok(Json(Preview {
-        household_costs: server.predict_costs_of_edit(name, &request.new_text).await,
+        household_costs: server
+            .predict_costs_of_edit(name, &request.new_text, &contexts)
+            .await,
+        excluded_clients: list_excluded_clients(&contexts, tokens.len(), old_tokens.len()),
         token_count: tokens.len(),
         reused_token_count,
         invalidated_token_count: old_tokens.len() - reused_token_count,
@@ -101,31 +107,23 @@ async fn preview_edit(
 
 /// Fails if a box could chat with a text of `old_token_count` tokens, but not with one of `token_count`.
 fn check_member_contexts(
-    server: &Server,
+    contexts: &[ContextGroup],
     token_count: usize,
     old_token_count: usize,
-    ignores_other_boxes: bool,
 ) -> Result<(), ApiError> {
-    let Some(mesh) = server.node.mesh() else {
-        return Ok(());
-    };
-    let mut members = mesh.list_context_sizes();
-    members.retain(|(member, context_tokens)| {
-        (old_token_count..token_count).contains(&context_tokens.saturating_sub(MIN_CHAT_TOKENS))
-            && (!ignores_other_boxes || member.id == mesh.local_id())
+    let groups = contexts.iter().filter(|group| {
+        let max_token_count = group.context_tokens.saturating_sub(MIN_CHAT_TOKENS);
+        (old_token_count..token_count).contains(&max_token_count)
     });
-    let Some(min_tokens) = members
-        .iter()
-        .map(|(_, context_tokens)| context_tokens)
-        .min()
-    else {
+    let small_contexts: SmallContexts = groups.clone().collect();
+    let Some(min_tokens) = small_contexts.min_context_tokens else {
         return Ok(());
     };
-    let labels = members.iter().map(|(member, _)| &member.label);
+    let labels = groups.flat_map(|group| &group.labels);
     Err(ApiError::bad_request(format!(
         "the text has {token_count} tokens, which leaves no room for a question in model.context_tokens ({min_tokens}) on {} of the boxes, such as {:?}; \
          shorten it, or pass --ignore-small-contexts if only other boxes are affected",
-        members.len(),
+        small_contexts.small_context_box_count,
         Vec::from_iter(labels.take(MAX_LISTED_LABEL_COUNT))
     )))
 }

@@ -3,8 +3,10 @@
 use itertools::Itertools;
 use kvmesh_clients::{ClientProfile, get_tool_name};
 
-use crate::admin_messages::{HouseholdCost, PROFILE_PREVIEW_PATH, ProfilePreviewRequest};
-use crate::client::Client;
+use super::session::OperatorSession;
+use crate::admin_messages::{
+    HouseholdCost, PROFILE_PREVIEW_PATH, ProfilePreviewRequest, SmallContexts,
+};
 use crate::terminal::{format_bytes, sanitize_line, sanitize_text};
 
 /// Every part in full, under the name that `--omit` takes.
@@ -28,13 +30,18 @@ pub fn format_public_parts(profile: &ClientProfile) -> String {
 
 /// Prints and returns the costs of the encoded profile `text`.
 pub fn preview_profile_cost(
-    client: &Client,
+    session: &OperatorSession,
     name: &str,
     text: &str,
 ) -> anyhow::Result<Vec<HouseholdCost>> {
-    let (name, text) = (name.to_owned(), text.to_owned());
-    let costs: Vec<HouseholdCost> =
-        client.exchange_json(PROFILE_PREVIEW_PATH, &ProfilePreviewRequest { name, text })?;
+    let request = ProfilePreviewRequest {
+        name: name.to_owned(),
+        text: text.to_owned(),
+        other_zone_contexts: session.fetch_other_zone_contexts()?,
+    };
+    let costs: Vec<HouseholdCost> = session
+        .client
+        .exchange_json(PROFILE_PREVIEW_PATH, &request)?;
     for cost in &costs {
         eprintln!(
             "With {:?}, a household like the largest recorded one computes about {} of {} tokens for its first request, in {:.0} s instead of {:.0} s.",
@@ -67,13 +74,24 @@ fn print_preparation_cost(cost: &HouseholdCost) {
         cost.compute_time_s(cost.prepared_token_count),
         format_bytes((cost.prepared_token_count * cost.state_bytes_per_token) as u64),
     );
-    if let Some(min_context_tokens) = cost.min_context_tokens {
+    warn_of_small_contexts(
+        &format!("{:?}", cost.profile_name),
+        &cost.template_name,
+        cost.prompt_token_count,
+        &cost.small_contexts,
+    );
+}
+
+pub fn warn_of_small_contexts(
+    client_name: &str,
+    template_name: &str,
+    prompt_token_count: usize,
+    contexts: &SmallContexts,
+) {
+    if let Some(min_context_tokens) = contexts.min_context_tokens {
         eprintln!(
-            "warning: the usual prompt of {:?} has about {} tokens with this text of {:?}, which leaves no room for an answer in model.context_tokens ({min_context_tokens}) on {} of the boxes; shorten the text, or raise that setting",
-            cost.profile_name,
-            cost.prompt_token_count,
-            cost.template_name,
-            cost.small_context_box_count,
+            "warning: the usual prompt of {client_name} has about {prompt_token_count} tokens with this text of {template_name:?}, which leaves no room for an answer in model.context_tokens ({min_context_tokens}) on {} of the boxes; shorten the text, or raise that setting",
+            contexts.small_context_box_count,
         );
     }
 }

@@ -141,7 +141,7 @@ fn publish_profile(options: PublishOptions, output: Output) -> anyhow::Result<()
             "warning: most tools are in every recording, so households with fewer devices will wait longer than necessary; also record a home with a single lamp"
         );
     }
-    let costs = preview_profile_cost(&session.client, name, &text)?;
+    let costs = preview_profile_cost(&session, name, &text)?;
 
     let heads = session.register.list_heads(&get_profile_key(name));
     let is_changed =

@@ -38,6 +38,9 @@ pub struct EditOptions {
     /// Accept a text that exceeds the context of other boxes, which then refuse prompts with it
     #[arg(long)]
     ignore_small_contexts: bool,
+    /// A publication follows the staging, and that one needs every zone.
+    #[arg(skip)]
+    is_staging_optional: bool,
     #[command(flatten)]
     change_options: ChangeOptions,
 }
@@ -96,7 +99,9 @@ pub fn edit_template(
 ) -> anyhow::Result<()> {
     let mut result = run_session(name, options, |_| Ok(&action))?;
     if matches!(action, Action::Stage(_)) && !options.dry_run {
-        let minutes = kvmesh_node::REBUILD_ALLOWANCE.as_secs().div_ceil(60);
+        let profile_time_s = (result.preview.as_ref()).map_or(0.0, Preview::compute_profile_time_s);
+        let minutes =
+            ((kvmesh_node::REBUILD_ALLOWANCE.as_secs_f64() + profile_time_s) / 60.0).ceil();
         result.message += &format!(
             "\nWhen `kvmesh template list --adoption` shows it computed, allow {minutes} more minutes for the households' own prompts. Then run `kvmesh template activate {name}`."
         );
@@ -112,6 +117,7 @@ pub fn publish_when_ready(
     output: Output,
 ) -> anyhow::Result<()> {
     let (publication, staging) = (Action::Publish(text.clone()), Action::Stage(text.clone()));
+    options.is_staging_optional = true;
     let mut result = run_session(name, &options, |view| {
         let is_in_effect = view.has_text(view.history.current.text, Some(&text));
         Ok(if is_in_effect { &publication } else { &staging })
@@ -307,7 +313,7 @@ fn apply_action(
         request.issued_unix_ms = get_unix_time_ms();
     }
     let edit = sign_edit(session.operator.key_pair(), register, &request)?;
-    submit_edit(session, view, action, &outcome, edit)?;
+    submit_edit(session, view, action, &outcome, edit, options)?;
     result.message = format!("{name:?} is {state} as of version {version}.");
     Ok(result)
 }
@@ -329,7 +335,7 @@ fn preview_edit(
         }
         is_staged = view.has_text(staging, Some(text));
         preview = Some(preview_cost(
-            &session.client,
+            session,
             name,
             old_text,
             text,
@@ -365,6 +371,7 @@ fn submit_edit(
     action: &Action,
     outcome: &Outcome,
     edit: SignedEdit,
+    options: &EditOptions,
 ) -> anyhow::Result<()> {
     let (journal, name) = (&session.journal, view.name);
     let previous_attempt = journal.load_unconfirmed_edit(name)?;
@@ -388,16 +395,18 @@ fn submit_edit(
     }
     let id = RevisionId::new(&edit.change.entries[0]);
     let base = EditBase::new(&view.source.register, name);
-    session
-        .submit_change(edit.change, Some(base))
-        .inspect_err(|error| {
-            if matches!(
-                error.downcast_ref(),
-                Some(ChangeError::Refused(_) | ChangeError::NoQuorum(_))
-            ) {
-                warn_if_unsaved(save_attempt(previous_attempt));
-            }
-        })?;
+    let submit_change = match action {
+        Action::Stage(_) if options.is_staging_optional => OperatorSession::submit_optional_change,
+        _ => OperatorSession::submit_change,
+    };
+    submit_change(session, edit.change, Some(base)).inspect_err(|error| {
+        if matches!(
+            error.downcast_ref(),
+            Some(ChangeError::Refused(_) | ChangeError::NoQuorum(_))
+        ) {
+            warn_if_unsaved(save_attempt(previous_attempt));
+        }
+    })?;
     // Of two edits that passed their checks at the same time, the later one sees both.
     if !matches!(action, Action::Republish)
         && let Ok(register) = session.fetch_register()

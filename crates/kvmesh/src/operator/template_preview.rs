@@ -5,9 +5,9 @@ use std::time::Duration;
 use anyhow::Context;
 use similar::{ChangeTag, TextDiff};
 
-use super::client_preview::print_rebuild_cost;
+use super::client_preview::{print_rebuild_cost, warn_of_small_contexts};
+use super::session::OperatorSession;
 use crate::admin_messages::{PREVIEW_PATH, Preview, PreviewRequest};
-use crate::client::Client;
 use crate::status::building::TemplateAdoption;
 use crate::terminal::sanitize_line;
 use crate::viewer::ViewerOptions;
@@ -38,7 +38,7 @@ pub fn format_diff(old_text: Option<&str>, new_text: &str) -> String {
 
 /// Prints and returns what `new_text` costs against `old_text`, the text in effect.
 pub fn preview_cost(
-    client: &Client,
+    session: &OperatorSession,
     name: &str,
     old_text: Option<&str>,
     new_text: &str,
@@ -50,8 +50,9 @@ pub fn preview_cost(
         old_text: old_text.map(str::to_owned),
         new_text: new_text.to_owned(),
         ignores_small_contexts,
+        other_zone_contexts: session.fetch_other_zone_contexts()?,
     };
-    let preview: Preview = client.exchange_json(PREVIEW_PATH, &request)?;
+    let preview: Preview = session.client.exchange_json(PREVIEW_PATH, &request)?;
     let comparison = match old_text {
         None => "No text of this name is in effect.".to_owned(),
         Some(old_text) if old_text == new_text => "It equals the text in effect.".to_owned(),
@@ -71,6 +72,10 @@ pub fn preview_cost(
     if old_text != Some(new_text) {
         for cost in &preview.household_costs {
             print_rebuild_cost(cost, preview.reused_token_count);
+        }
+        for client in &preview.excluded_clients {
+            let (token_count, contexts) = (client.prompt_token_count, &client.small_contexts);
+            warn_of_small_contexts(&client.name, name, token_count, contexts);
         }
         if old_text.is_some() && preview.household_costs.is_empty() {
             eprintln!(

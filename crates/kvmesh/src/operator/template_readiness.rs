@@ -61,12 +61,14 @@ pub fn wait_until_prepared(
         old_text: None,
         new_text: text.to_owned(),
         ignores_small_contexts: true,
+        other_zone_contexts: Vec::new(),
     };
     let client = options.client_options.connect()?;
     let preview: Preview = client.exchange_json(PREVIEW_PATH, &request)?;
     // No box reports on its household's prompts, so this wait is the same whatever they are.
     let household_time_s = (preview.context_time_s).map(|time_s| HOUSEHOLD_CONTEXT_COUNT * time_s);
-    let delay = convert_seconds(household_time_s).min(REBUILD_ALLOWANCE);
+    let delay = (convert_seconds(household_time_s).min(REBUILD_ALLOWANCE))
+        .saturating_add(convert_seconds(Some(preview.compute_profile_time_s())));
     let message = format!(
         "Waiting {} s for the households' own prompts",
         delay.as_secs()

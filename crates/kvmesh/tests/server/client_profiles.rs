@@ -211,3 +211,51 @@ fn template_edit_predicts_the_households_cost_and_warns_of_the_context() {
     assert_eq!(cost["small_context_box_count"], 0);
     assert_eq!(preview_text(7500)["small_context_box_count"], 1);
 }
+
+#[test]
+fn template_edit_warns_of_common_clients_without_a_profile() {
+    let test_box = start_box();
+    let key_option = test_box.write_operator_key();
+    let preview_text = |token_count| {
+        let path = test_box.write_file("house.txt", &create_text("e", token_count));
+        let arguments = ["template", "publish", &path, "--dry-run", &key_option];
+        let stderr = test_box.run_text_command(&arguments).1;
+        ["Home Assistant", "Open WebUI"]
+            .map(|name| stderr.contains(&format!("warning: the usual prompt of {name}")))
+    };
+    assert_eq!(preview_text(1200), [false, false]);
+    assert_eq!(preview_text(2000), [false, true]);
+    assert_eq!(preview_text(4000), [true, true]);
+    test_box.publish_text(&create_text("rule", 2000), &[&key_option]);
+    assert_eq!(preview_text(4000), [true, false]);
+}
+
+#[test]
+fn activation_waits_for_the_profile() {
+    let test_box = start_box();
+    let (key_option, [path, other_path]) =
+        (test_box.write_operator_key(), write_requests(&test_box));
+    let stage_text = || {
+        let path = test_box.write_file("house.txt", "New rules");
+        let arguments = [
+            "template",
+            "publish",
+            &path,
+            "--stage",
+            "--yes",
+            &key_option,
+        ];
+        test_box.run_text_command(&arguments).0
+    };
+    assert!(stage_text().contains("allow 7 more minutes"));
+    test_box.run_json_command(&[
+        "client",
+        "publish",
+        "voice",
+        &path,
+        &other_path,
+        "--yes",
+        &key_option,
+    ]);
+    assert!(stage_text().contains("allow 8 more minutes"));
+}

@@ -171,6 +171,32 @@ fn zone_without_gateways_is_named_and_catches_up_through_a_new_one() {
 }
 
 #[test]
+fn publication_when_ready_is_activated_although_a_zone_is_unreachable() {
+    let mut site = Site::start(2);
+    for gateway in &mut site.east_boxes {
+        gateway.stop_process(Signal::KILL);
+    }
+    let path = site.main_boxes[2].write_file("house.txt", "second");
+    let arguments = ["template", "publish", &path, "--when-ready", "--yes"];
+    site.assert_failure(&arguments, 3, "\n  east: ");
+    assert_eq!(get_text(&site.main_boxes[2]), "second");
+    site.east_boxes[0].start_process();
+    wait_for_text(&site.east_boxes[0], "second");
+}
+
+#[test]
+fn previews_count_the_contexts_of_every_zone() {
+    let site = Site::start(2);
+    let path = site.main_boxes[2].write_file("house.txt", &create_text("r", 8180));
+    site.assert_failure(
+        &["template", "publish", &path, "--yes"],
+        1,
+        "on 5 of the boxes",
+    );
+    site.assert_failure(&["template", "publish", &path, "--yes"], 1, "east/1A");
+}
+
+#[test]
 fn gateway_of_another_zone_is_revoked_by_its_label() {
     let site = Site::start(4);
     site.assert_failure(&["revoke", "0A", "--yes"], 1, "pass --zone");

@@ -23,6 +23,9 @@ impl ChangeTarget for Mesh {
         let operator = self.operator_key();
         match request {
             Request::GetSnapshot => return Ok(self.create_snapshot()),
+            Request::GetContextSizes => {
+                return Ok(Response::ContextSizes(self.group_context_sizes()));
+            }
             Request::GetBlob(blob) => {
                 let result = self.log().read_blob(&blob).await;
                 return result

@@ -15,11 +15,13 @@ use tokio::time::sleep;
 use crate::log::names::FormerKeys;
 use crate::mesh::handle::Mesh;
 use crate::mesh::state::MeshChange;
+use crate::operator::ContextGroup;
 
 /// A body is this, and the encoding of the number of tokens and the former keys.
 const BODY_PREFIX: &[u8] = b"kvmesh context tokens 1\n";
 /// Of a member without a record. It is the largest default.
 const IMPLIED_CONTEXT_TOKENS: usize = 8192;
+const MAX_GROUP_LABEL_COUNT: usize = 10;
 const REPUBLICATION_DELAY: Duration = Duration::from_secs(600);
 
 impl Mesh {
@@ -69,6 +71,20 @@ impl Mesh {
         };
         (self.get_members().iter())
             .map(|member| (member.clone(), get_size(member.id)))
+            .collect()
+    }
+
+    pub(super) fn group_context_sizes(&self) -> Vec<ContextGroup> {
+        let mut labels_by_size = BTreeMap::<_, Vec<_>>::new();
+        for (member, size) in self.list_context_sizes() {
+            (labels_by_size.entry(size).or_default()).push(member.label.to_string());
+        }
+        (labels_by_size.into_iter())
+            .map(|(context_tokens, labels)| ContextGroup {
+                context_tokens,
+                box_count: labels.len(),
+                labels: labels.into_iter().take(MAX_GROUP_LABEL_COUNT).collect(),
+            })
             .collect()
     }
 

@@ -1,26 +1,63 @@
 //! Confirms a command's change in the other zones of the site.
 
 use futures::executor::block_on;
+use kvmesh_log::templates::EditBase;
 use kvmesh_log::zones::{Zone, list_zones};
 use kvmesh_log::{Change, ZoneId};
-use kvmesh_net::operator::{ChangeError, ZoneFailure, check_zone_failures, list_other_zones};
+use kvmesh_net::operator::{
+    ChangeError, ContextGroup, ZoneFailure, check_zone_failures, fetch_context_sizes,
+    list_other_zones,
+};
 
 use super::OperatorSession;
 use crate::operator::requests::fetch_snapshot;
-use crate::operator::site::map_zones;
+use crate::operator::site::{connect_to_zone, map_zones};
 use crate::terminal::run_with_progress;
 
 const ZONES_MESSAGE: &str = "Waiting until the other zones have saved the change";
 
 impl OperatorSession {
-    /// Like [`Self::submit_change`], for an addition to the directory. No promise depends on it, so
-    /// a zone that does not confirm it causes only a warning.
+    /// For an addition to the directory.
     pub fn submit_addition(&self, change: Change) -> anyhow::Result<()> {
-        self.confirm_change(change.clone(), None)?;
+        self.submit_optional_change(change, None)
+    }
+
+    /// Like [`Self::submit_change`], for a change on which no promise depends. So a zone that does
+    /// not confirm it causes only a warning.
+    pub fn submit_optional_change(
+        &self,
+        change: Change,
+        base: Option<EditBase>,
+    ) -> anyhow::Result<()> {
+        self.confirm_change(change.clone(), base)?;
         let mut failures = self.confirm_in_other_zones(change)?;
         failures.retain(|failure| failure.zone.is_linked);
         warn_of_failures(&failures);
         Ok(())
+    }
+
+    /// Warns of the zones that do not respond. Each label starts with its zone's name.
+    pub fn fetch_other_zone_contexts(&self) -> anyhow::Result<Vec<ContextGroup>> {
+        let snapshot = fetch_snapshot(&self.client)?;
+        let zones = list_other_zones(&snapshot.register, self.zone);
+        let results = map_zones(&zones, |(id, _)| {
+            let options = &self.options.viewer_options.client_options;
+            let client = connect_to_zone(options, &snapshot, *id, &[])?;
+            anyhow::Ok(block_on(fetch_context_sizes(&client))?)
+        });
+        let mut groups = Vec::new();
+        for ((_, Zone { name, .. }), result) in std::iter::zip(&zones, results) {
+            let result = result.inspect_err(|error| {
+                eprintln!(
+                    "warning: cannot check that the text fits the contexts in {name:?}: {error:#}"
+                );
+            });
+            groups.extend(result.into_iter().flatten().map(|mut group| {
+                (group.labels.iter_mut()).for_each(|label| *label = format!("{name}/{label}"));
+                group
+            }));
+        }
+        Ok(groups)
     }
 
     /// Call after this zone has confirmed `change`, which may be empty. Also updates the gateways.
