@@ -16,6 +16,9 @@ pub struct EngineProfile {
     pub prefill_tokens_per_s: f64,
     /// See [`crate::ModelInfo::prefill_step_tokens`].
     pub prefill_step_tokens: usize,
+    /// Slows only a real model. The stand-in's decode time is a setting of its own.
+    #[serde(default)]
+    pub decode_s_per_token: f64,
     pub import_s_per_token: f64,
     pub export_s_per_token: f64,
     /// To copy state out of the engine or into it, in its own format. `None`: as for an export.
@@ -51,6 +54,7 @@ impl Default for EngineProfile {
             state_bytes_per_token: STATE_BYTES_PER_TOKEN,
             prefill_tokens_per_s: CALIBRATED_PREFILL_TOKENS_PER_S,
             prefill_step_tokens: PREFILL_STEP_TOKENS,
+            decode_s_per_token: 0.0,
             import_s_per_token: 0.0,
             export_s_per_token: 0.0,
             snapshot_s_per_token: None,
@@ -71,6 +75,7 @@ impl EngineProfile {
         for (name, value, min, max) in [
             ("state_bytes_per_token", state_bytes, 8.0, 262_144.0),
             ("prefill_tokens_per_s", prefill_rate, 0.01, 1e6),
+            ("decode_s_per_token", self.decode_s_per_token, 0.0, 100.0),
             ("import_s_per_token", self.import_s_per_token, 0.0, 100.0),
             ("export_s_per_token", self.export_s_per_token, 0.0, 100.0),
             ("snapshot_s_per_token", snapshot_time_s, 0.0, 100.0),

@@ -37,7 +37,7 @@ impl Pacer {
     }
 }
 
-/// Makes the prefills, imports and exports of `model` take at least the times of `profile`.
+/// Makes the prefills, generation, imports and exports of `model` take at least the times of `profile`.
 pub fn throttle_model(mut model: Model, profile: &EngineProfile) -> Model {
     let prefill_tokens_per_s = profile.prefill_tokens_per_s;
     let info = &mut model.info;
@@ -48,7 +48,7 @@ pub fn throttle_model(mut model: Model, profile: &EngineProfile) -> Model {
         prefill_tokens_per_s,
         step_tokens,
         is_step_interruptible: true,
-        decode_time: Duration::ZERO,
+        decode_time: Duration::from_secs_f64(profile.decode_s_per_token),
         import_time: Duration::from_secs_f64(profile.import_s_per_token),
         export_time: Duration::from_secs_f64(profile.export_s_per_token),
         snapshot_time: Duration::from_secs_f64(profile.get_snapshot_s_per_token()),

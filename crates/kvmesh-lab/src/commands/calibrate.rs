@@ -15,7 +15,7 @@ use kvmesh_core::block::{VerifiedBlock, count_slices, get_slice_range};
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, BlockKey, Scope};
 use kvmesh_engine::stand_in::CALIBRATED_PREFILL_TOKENS_PER_S;
-use kvmesh_engine::{EngineProfile, Model, StateReuse};
+use kvmesh_engine::{EngineProfile, Model, Sampling, StateReuse};
 use kvmesh_llama::{
     Kernels, LlamaConfig, MIN_DEFAULT_CONTEXT_TOKENS, StateFormat, load_model, select_buffer_limits,
 };
@@ -27,6 +27,7 @@ use crate::real_model::CALIBRATION_TEXT;
 
 /// The sequential read rate of an SD card.
 const FLASH_READ_BYTES_PER_S: f64 = 20e6;
+const DECODED_TOKEN_COUNT: usize = 16;
 const REFERENCE_FILE_NAME: &str = "SmolLM2-135M-Instruct-Q8_0.gguf";
 
 #[derive(Args)]
@@ -107,6 +108,8 @@ pub async fn calibrate_engine(options: CalibrateOptions) -> Result<ExitCode> {
                 .await?
                 .1;
         }
+        let prompt = &tokens[..block_count * BLOCK_TOKENS];
+        cost.decode_s = measure_decoding(&mut subject, prompt).await? * prompt.len() as f64;
         rounds.push((cost, reference_s));
     }
 
@@ -130,6 +133,7 @@ pub async fn calibrate_engine(options: CalibrateOptions) -> Result<ExitCode> {
         state_bytes_per_token: rounds[0].0.state_bytes.div_ceil(token_count),
         prefill_tokens_per_s: round_decimal(CALIBRATED_PREFILL_TOKENS_PER_S / prefill_share, 2),
         prefill_step_tokens: info.prefill_step_tokens,
+        decode_s_per_token: scale_share(compute_share(|cost| cost.decode_s)),
         import_s_per_token: scale_share(import_share),
         export_s_per_token: scale_share(export_share),
         snapshot_s_per_token: Some(scale_share(snapshot_share)),
@@ -172,6 +176,7 @@ fn round_decimal(value: f64, digit_count: i32) -> f64 {
 struct Cost {
     state_bytes: usize,
     prefill_s: f64,
+    decode_s: f64,
     export_s: f64,
     import_s: f64,
     /// The longer of copying out and appending.
@@ -214,6 +219,27 @@ async fn measure_block(
     cost.import_s += import_s;
     cost.snapshot_s += copy_s.max(append_s);
     Ok(())
+}
+
+/// Returns the seconds per generated token after `prompt`, which the engine holds.
+async fn measure_decoding(model: &mut Model, prompt: &[Token]) -> Result<f64> {
+    let (engine, start) = (&mut model.engine, prompt.len() - BLOCK_TOKENS);
+    // Random tokens quote nothing, so that the engine drafts none.
+    let sampling = Sampling {
+        temperature: 2.0,
+        ..Sampling::default()
+    };
+    engine.truncate(start).await?;
+    engine.set_sampling(&sampling).await?;
+    (engine.prefill(&prompt[start..], &CancellationToken::new())).await?;
+    // The first token needs no forward pass.
+    let (mut token, mut step_count) = (engine.generate_token().await?, 0);
+    let start_time = Instant::now();
+    while token.is_some() && step_count < DECODED_TOKEN_COUNT {
+        (token, step_count) = (engine.generate_token().await?, step_count + 1);
+    }
+    ensure!(step_count > 0, "the model generates no token");
+    Ok(start_time.elapsed().as_secs_f64() / step_count as f64)
 }
 
 /// Returns the output of `call` and its duration in seconds.
