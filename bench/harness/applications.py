@@ -119,15 +119,10 @@ def run_home_assistant(executable: str, directory: Path) -> Iterator[HomeAssista
 @dataclass
 class OpenWebUi:
     page: Page
-    message_count: int = 0
 
     def send_message(self, text: str) -> None:
         self.page.locator("#chat-input").fill(text)
         self.page.keyboard.press("Enter")
-        self.message_count += 1
-
-    def wait_for_answer(self) -> None:
-        self.page.locator(".regenerate-response-button").nth(self.message_count - 1).wait_for(state="attached")
 
 
 @contextmanager

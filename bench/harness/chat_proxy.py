@@ -26,6 +26,7 @@ class Answer:
     error: Any = None
     # By time.monotonic(), of the first text, complete call or error.
     output_time: float | None = field(default=None, compare=False)
+    is_finished: bool = field(default=False, compare=False)
     # The response's object "kvmesh".
     sources: dict[str, Any] = field(default_factory=dict, compare=False)
 
@@ -92,6 +93,7 @@ class ProxyHandler(BaseHTTPRequestHandler):
                 if is_chat:
                     answer.add_line(line)
                 self.wfile.write(f"{line}\n".encode())
+        answer.is_finished = True
 
     do_GET = do_POST = forward_request
 

@@ -31,11 +31,11 @@ class Answer:
     usage_chunk: dict[str, Any]
 
 
-def wait_until(check_condition: Callable[[], object], description: str) -> None:
-    deadline = time.monotonic() + TIMEOUT_S
+def wait_until(check_condition: Callable[[], object], description: str, timeout_s: float = TIMEOUT_S) -> None:
+    deadline = time.monotonic() + timeout_s
     while not check_condition():
         if time.monotonic() > deadline:
-            raise TimeoutError(f"timeout of {TIMEOUT_S} s while waiting until {description}")
+            raise TimeoutError(f"timeout of {timeout_s} s while waiting until {description}")
         time.sleep(0.05)
 
 

@@ -21,7 +21,7 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
-from bench.harness.applications import INTEGRATIONS, HomeAssistant, run_home_assistant, run_open_webui
+from bench.harness.applications import ANSWER_TIMEOUT_S, INTEGRATIONS, HomeAssistant, run_home_assistant, run_open_webui
 from bench.harness.chat_proxy import ChatProxy, Exchange, request_answer, run_proxy
 from bench.harness.lab_mesh import (
     BINARY_DIRECTORY,
@@ -88,10 +88,15 @@ class Measurement:
         wait_until(lambda: len(self.proxy.exchanges) > index, "the application has sent a request")
         return self.proxy.exchanges[index]
 
-    def measure_case(self, case: str, send_input: Callable[[], None]) -> None:
-        """send_input returns once the answer is complete."""
+    def measure_case(self, case: str, send_input: Callable[[], None]) -> float:
+        """Return the time of the input."""
         start_time = time.monotonic()
         exchange = self.wait_for_exchange(send_input)
+        wait_until(lambda: exchange.answer.is_finished, "the answer has ended", ANSWER_TIMEOUT_S)
+        self.add_result(case, exchange, start_time)
+        return start_time
+
+    def add_result(self, case: str, exchange: Exchange, start_time: float) -> None:
         wait_s = (exchange.answer.output_time or time.monotonic()) - start_time
         self.results[case].append((wait_s, exchange))
         with (self.directory / "exchanges.jsonl").open("a") as log:
@@ -139,15 +144,20 @@ class Measurement:
         self.proxy.box_url = self.flats[index].url
         with run_open_webui(self.args.open_webui, self.directory / f"open-webui-{index}", self.proxy.url) as chat:
 
-            def ask_question(topic: str) -> None:
-                chat.send_message(f"What do the house rules say about {topic}?")
-                chat.wait_for_answer()
+            def has_final_answer() -> bool:
+                answer = self.proxy.exchanges[-1].answer
+                return answer.is_finished and not answer.calls
 
             send_voice_command()
-            self.measure_case("Open WebUI: the first message", partial(ask_question, CHAT_TOPICS[0]))
-            for topic in CHAT_TOPICS[1:] if index == 0 else []:
+            for number, topic in enumerate(CHAT_TOPICS if index == 0 else CHAT_TOPICS[:1]):
+                case = "Open WebUI: nine more messages" if number else "Open WebUI: the first message"
+                question = f"What do the house rules say about {topic}?"
+                start_time = self.measure_case(case, partial(chat.send_message, question))
+                wait_until(has_final_answer, "the chat has an answer", ANSWER_TIMEOUT_S)
+                self.add_result(f"{case}, until the text after any calls", self.proxy.exchanges[-1], start_time)
+                if self.proxy.exchanges[-1].answer.error:
+                    break
                 time.sleep(IDLE_TIME_S)
-                self.measure_case("Open WebUI: nine more messages", partial(ask_question, topic))
 
     def measure_other_homes(self, home_assistant: HomeAssistant, agent_ids: dict[str, str]) -> None:
         """Each home gets a box that has answered nothing since the publication."""
