@@ -67,11 +67,8 @@ pub enum Request {
         ids: Vec<RecordId>,
         offset: u32,
     },
-    /// Offers records. The response is whether all are on the receiver's flash.
-    Confirm {
-        set: SetKind,
-        ids: Vec<RecordId>,
-    },
+    /// Offers revocations. The response is whether all are on the receiver's flash.
+    Confirm(Vec<RecordId>),
     Broadcast(BroadcastRequest),
 }
 

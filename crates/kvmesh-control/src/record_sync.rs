@@ -24,8 +24,8 @@ const UPDATE_DELAY_FACTOR: u32 = 2;
 const fn get_limits(set: SetKind) -> SyncLimits {
     let (stall_timeout_s, max_exclusive_s) = match set {
         SetKind::Revocations => (2, 2),
-        // One closure can have 140 pages, which a second pull would repeat.
-        SetKind::Closures => (6, 60),
+        // One closure can have 21 pages, which a second pull would repeat.
+        SetKind::Roster => (6, 60),
         SetKind::Members | SetKind::MemberRecords => (4, 20),
     };
     SyncLimits {
@@ -150,7 +150,7 @@ impl RecordSync {
         for (machine, digest) in std::iter::zip(&mut self.machines, digests) {
             machine.handle_digest(peer, widen_digest(*digest), now.into_std());
         }
-        if is_response && digests.len() > SetKind::Closures as usize {
+        if is_response && digests.len() > SetKind::Roster as usize {
             let digests = digests.iter().take(SetKind::MemberRecords as usize);
             let awaited_digests = self.awaited_digests.entry(peer).or_default();
             let unchanged_digests =

@@ -16,7 +16,6 @@ use kvmesh_log::ZoneId;
 use kvmesh_log::zones::MAX_ZONE_COUNT;
 use kvmesh_net::mesh::{
     Credentials, Invitation, MAX_BOXES_PER_OPEN_INVITATION, MAX_MEMBER_COUNT, Operator,
-    SignedChange,
 };
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_net::operator::NewZone;
@@ -187,7 +186,7 @@ impl ClusterSettings {
 
     /// Closes the invitations of the zone of `node`. The signatures of a node count only after
     /// that. It also admits the nodes that start later.
-    pub fn sign_invitation_closures(&self, node: usize) -> Result<Vec<SignedChange>> {
+    pub fn sign_invitation_closures(&self, node: usize) -> Result<Vec<kvmesh_log::Change>> {
         let operator = self.create_operator();
         let nodes: Vec<_> = self.get_zone_nodes(node).collect();
         let sign_closure = |group: &[usize]| {

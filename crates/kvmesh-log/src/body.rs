@@ -1,10 +1,11 @@
 //! What an entry says, and the checks that need neither its proof nor another entry.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use kvmesh_core::codec::DecodeError;
 use kvmesh_core::identity::{NodeId, PublicKey, SignatureError};
-use kvmesh_records::ZoneId;
+use kvmesh_records::{IdPrefix, MAX_MEMBER_COUNT, ZoneId};
 use serde::{Deserialize, Serialize};
 
 use crate::blob::{BlobRef, MAX_BLOB_BYTES};
@@ -50,6 +51,8 @@ pub enum Key {
     ClientProfile(NameHash),
     /// The name and the gateways of a zone.
     Zone(ZoneId),
+    /// The closures of this invitation.
+    Roster(PublicKey),
 }
 
 impl Key {
@@ -61,9 +64,11 @@ impl Key {
             | Self::TemplateNote(_)
             | Self::ClientProfile(_)
             | Self::Zone(_) => true,
-            Self::Quorum(_) | Self::KeptNames(_) | Self::Name { .. } | Self::NameCheckpoint(_) => {
-                false
-            }
+            Self::Quorum(_)
+            | Self::Roster(_)
+            | Self::KeptNames(_)
+            | Self::Name { .. }
+            | Self::NameCheckpoint(_) => false,
         }
     }
 
@@ -98,6 +103,7 @@ impl Key {
             | Self::Name { name, .. }
             | Self::ClientProfile(name) => Some(name),
             Self::Quorum(_)
+            | Self::Roster(_)
             | Self::Zone(_)
             | Self::KeptNames(_)
             | Self::TemplateNote(_)
@@ -130,6 +136,8 @@ pub enum Value {
     /// Drops a staged text, but only together with the [`Key::Template`] entry of the same edit.
     StagingEnd,
     Zone(Box<Zone>),
+    /// The boxes that a closed invitation admits, in ascending order.
+    Roster(Arc<[IdPrefix]>),
 }
 
 /// A quorum set is replaced in two steps.
@@ -183,6 +191,9 @@ impl EntryBody {
             }
             (Key::KeptNames(_), Value::Entries(ids)) => ids.len(),
             (Key::KeptNames(_), Value::AllEntries) => 0,
+            (Key::Roster(_), Value::Roster(ids)) if ids.is_sorted() => {
+                check_limit("roster length", ids.len(), MAX_MEMBER_COUNT).map(|()| 0)?
+            }
             (key, Value::Text { trusted_boxes, .. }) if key.get_name_hash().is_some() => {
                 trusted_boxes.len()
             }

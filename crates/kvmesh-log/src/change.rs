@@ -12,7 +12,7 @@ use crate::entry::Entry;
 /// Its parts are confirmed together.
 #[derive(Clone, Debug, Default)]
 pub struct Change {
-    /// The concatenated records of revocations and closures.
+    /// The concatenated records of revocations.
     pub records: Vec<u8>,
     pub entries: Vec<Arc<Entry>>,
     pub blobs: Vec<Bytes>,
@@ -35,10 +35,17 @@ impl Change {
         }
     }
 
+    pub fn has_closure(&self) -> bool {
+        self.entries
+            .iter()
+            .any(|entry| matches!(entry.body().key, Key::Roster(_)))
+    }
+
     /// Whether it only revokes boxes or closes invitations.
     pub fn is_revocation(&self) -> bool {
         let mut keys = self.entries.iter().map(|entry| entry.body().key);
-        !self.records.is_empty() && keys.all(|key| matches!(key, Key::KeptNames(_) | Key::Zone(_)))
+        (!self.records.is_empty() || self.has_closure())
+            && keys.all(|key| matches!(key, Key::Roster(_) | Key::KeptNames(_) | Key::Zone(_)))
     }
 }
 

@@ -15,8 +15,8 @@ use crate::blob::{BlobRef, MAX_BLOB_BYTES};
 use crate::body::{EntryBody, EntryError, check_limit};
 use crate::id::EntryId;
 
-/// Above an entry with two full lists of entry IDs.
-pub const MAX_ENTRY_BYTES: usize = 9 << 10;
+/// Above the closure of a full zone. The limits of its lists keep any other entry under 13 KB.
+pub const MAX_ENTRY_BYTES: usize = 72 << 10;
 
 const FORMAT_VERSION: u8 = 1;
 const SIGNATURE_CONTEXT: &str = "log entry 1";

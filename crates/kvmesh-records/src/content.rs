@@ -51,16 +51,9 @@ impl MembershipBody {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct InvitationClosure {
-    pub invitation: PublicKey,
-    pub admitted_boxes: Vec<NodeId>,
-}
-
 /// The decoded body of a record.
 pub enum Content {
     Revocation(NodeId),
-    InvitationClosure(InvitationClosure),
     Membership(Arc<Member>),
     Member(MemberRecord),
     /// Only releases up to 0.7.0 signed it, and no box stores it. The log imports some of these.

@@ -1,9 +1,8 @@
-//! The signed records that every box stores: the member list, revocations, closures and the
+//! The signed records that every box stores: the member list, revocations and the
 //! members' own. This crate verifies, merges and saves them. `kvmesh-net` replicates them.
 
 mod admission;
 mod certificate;
-mod closure;
 mod content;
 mod credentials;
 mod error;
@@ -15,6 +14,7 @@ mod record;
 mod record_file;
 mod record_set;
 mod relabeling;
+mod roster;
 mod seed_members;
 mod storage;
 mod topic;
@@ -23,7 +23,6 @@ mod zone;
 
 pub use admission::{Admission, MAX_BOXES_PER_OPEN_INVITATION, is_invitation_full, is_zone_full};
 pub use certificate::{Certificate, Invitation, MAX_LABEL_BYTES};
-pub use closure::ClosureCandidates;
 pub use content::{Content, Member, MemberRecord, MembershipBody};
 pub use credentials::Credentials;
 pub use error::{InsertError, MeshError, RecordError};
@@ -35,6 +34,7 @@ pub use record::{
 };
 pub use record_file::commit_record_file;
 pub use record_set::{REPLICA_COUNT, RecordSet};
+pub use roster::{Closure, IdPrefix, Roster};
 pub use seed_members::SEED_MEMBERS_PATH;
 pub use storage::{Storage, format_segment_path};
 pub use topic::{CONTEXT_SIZE_SLOT, MemberTopic, RecordKey, SetKind, Topic, Urgency};

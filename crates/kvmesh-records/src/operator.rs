@@ -1,17 +1,13 @@
-//! Signs invitations and operator records. Signing needs no network: a [`MeshView`] is its input.
+//! Signs invitations and revocations. Signing needs no network: a [`MeshView`] is its input.
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use kvmesh_core::codec::encode;
 use kvmesh_core::identity::{KeyPair, NodeId, PublicKey};
-use serde::Serialize;
 
 use crate::certificate::Invitation;
-use crate::content::{InvitationClosure, Member};
-use crate::error::{MeshError, RecordError};
-use crate::own_records::get_generation;
-use crate::record::{Header, REVOKING_CLOSURE_VERSION, Record, derive_slot};
+use crate::error::MeshError;
+use crate::record::{Header, Record, derive_slot};
 use crate::topic::{RecordKey, Topic, Urgency};
 use crate::view::{MeshView, SignedChange};
 use crate::zone::ZoneId;
@@ -118,110 +114,19 @@ impl Operator {
 
     /// A revocation is permanent. The box can enrol again under a new key.
     pub fn sign_revocation(&self, id: NodeId) -> Result<SignedChange, MeshError> {
-        let encoded = self.sign_record(Topic::Revocation, derive_slot(&id), 1, &id)?;
-        Ok(SignedChange { encoded })
-    }
-
-    /// Fixes the boxes that `invitation` admits to those in `view`.
-    pub fn sign_invitation_closure(
-        &self,
-        view: &MeshView,
-        invitation: PublicKey,
-    ) -> Result<SignedChange, MeshError> {
-        self.sign_selective_closure(view, invitation, |_| true)
-    }
-
-    /// Also expels the boxes of `invitation` that fail `is_kept`, after it was misused. A box
-    /// stays a member only if every closure of its invitation lists it.
-    pub fn sign_selective_closure(
-        &self,
-        view: &MeshView,
-        invitation: PublicKey,
-        is_kept: impl Fn(&Member) -> bool,
-    ) -> Result<SignedChange, MeshError> {
-        let members = view.records.members();
-        // A closed invitation may admit boxes that `view` does not list yet.
-        let mut admitted_boxes = match view.records.get_admitted_boxes(&invitation) {
-            Some(ids) => ids.to_vec(),
-            None => (members.values())
-                .filter(|member| member.invitation == invitation)
-                .map(|member| member.id)
-                .collect(),
-        };
-        admitted_boxes.retain(|id| {
-            (members.get(id))
-                .is_none_or(|member| member.invitation != invitation || is_kept(member))
-        });
-        // A repetition cannot revoke the boxes that the first closure has expelled.
-        let is_revoking = !view.is_invitation_closed(&invitation)
-            || view.records.has_revoking_closure(&invitation);
-        let version = if is_revoking {
-            REVOKING_CLOSURE_VERSION
-        } else {
-            1
-        };
-        let mut change = self.sign_closure(invitation, admitted_boxes, version)?;
-        // A relabeled box may hold a certificate of another invitation, which would readmit it.
-        for member in members.values() {
-            let record = view.records.get_membership_record(member.id);
-            if member.invitation == invitation
-                && !is_kept(member)
-                && (record.is_some_and(|record| get_generation(record) > 0)
-                    || view.records.is_in_other_closure(&member.id, &invitation))
-            {
-                let revocation = self.sign_revocation(member.id)?;
-                change.encoded = [revocation.encoded, change.encoded].concat().into();
-            }
-        }
-        Ok(change)
-    }
-
-    /// `admitted_boxes` need not have joined yet.
-    pub fn sign_closure_with_boxes(
-        &self,
-        invitation: PublicKey,
-        admitted_boxes: Vec<NodeId>,
-    ) -> Result<SignedChange, MeshError> {
-        self.sign_closure(invitation, admitted_boxes, 1)
-    }
-
-    fn sign_closure(
-        &self,
-        invitation: PublicKey,
-        mut admitted_boxes: Vec<NodeId>,
-        version: u64,
-    ) -> Result<SignedChange, MeshError> {
-        admitted_boxes.sort_unstable();
-        let closure = InvitationClosure {
-            invitation,
-            admitted_boxes,
-        };
-        let slot = derive_slot(&closure);
-        let encoded = self.sign_record(Topic::InvitationClosure, slot, version, &closure)?;
-        Ok(SignedChange { encoded })
-    }
-
-    pub(crate) fn sign_record(
-        &self,
-        topic: Topic,
-        slot: u128,
-        version: u64,
-        body: &impl Serialize,
-    ) -> Result<Bytes, RecordError> {
         let signer = self.public_key();
         let header = Header {
             key: RecordKey {
-                topic,
+                topic: Topic::Revocation,
                 signer,
-                slot,
+                slot: derive_slot(&id),
             },
-            version,
+            version: 1,
             urgency: Urgency::Immediate,
         };
-        Ok(
-            Record::sign(&signer, &self.key_pair, header, encode(body).into())?
-                .encoded
-                .clone(),
-        )
+        let record = Record::sign(&signer, &self.key_pair, header, encode(&id).into())?;
+        Ok(SignedChange {
+            encoded: record.encoded.clone(),
+        })
     }
 }

@@ -19,9 +19,6 @@ pub const MAX_MEMBER_COUNT: usize = 4096;
 pub const MAX_TEMPLATE_BYTES: usize = 64 << 10;
 /// Above the largest body of any topic, with its header.
 pub const MAX_RECORD_BYTES: usize = 160 << 10;
-/// The version of a closure that comes with a revocation of each relabeled box that it expels.
-/// Those of releases up to 0.6.0 have none.
-pub(crate) const REVOKING_CLOSURE_VERSION: u64 = 2;
 
 const SIGNATURE_CONTEXT: &str = "record 1";
 const LENGTH_PREFIX_BYTES: usize = 4;
@@ -101,7 +98,7 @@ impl Record {
         if encoded != encode_fields(&fields) {
             return Err(RecordError("non-canonical encoding".into()));
         }
-        let (mut header, signature, body) = fields;
+        let (header, signature, body) = fields;
         header
             .key
             .signer
@@ -110,10 +107,6 @@ impl Record {
         let encoded = Bytes::copy_from_slice(encoded);
         let body = encoded.slice(encoded.len() - body.len()..);
         let content = decode_content(operator, &header, &body)?;
-        // All closures of an invitation are in effect. Releases before 0.5.0 gave them one slot.
-        if let Content::InvitationClosure(closure) = &content {
-            header.key.slot = derive_slot(closure);
-        }
         let record = Arc::new(Self {
             id: RecordId(*hash.0.first_chunk().expect("a digest has 32 bytes")),
             header,
@@ -163,8 +156,9 @@ fn decode_content(
     }
     let content = match topic {
         Topic::Revocation => decode(body).map(Content::Revocation),
-        Topic::InvitationClosure => decode(body).map(Content::InvitationClosure),
-        Topic::Template | Topic::TemplateHistory => Ok(Content::Obsolete),
+        Topic::InvitationClosure | Topic::Template | Topic::TemplateHistory => {
+            Ok(Content::Obsolete)
+        }
         Topic::Membership => {
             let MembershipBody {
                 certificate,

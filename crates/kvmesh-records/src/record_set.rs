@@ -10,7 +10,8 @@ use kvmesh_core::identity::{NodeId, PublicKey};
 use crate::content::{Content, Member};
 use crate::error::InsertError;
 use crate::quota::Quota;
-use crate::record::{MAX_MEMBER_COUNT, REVOKING_CLOSURE_VERSION, Record, RecordId, derive_slot};
+use crate::record::{MAX_MEMBER_COUNT, Record, RecordId, derive_slot};
+use crate::roster::{Closure, IdPrefix, Roster};
 use crate::topic::{MemberTopic, RecordKey, SetKind, Topic};
 
 /// The boxes that must have an operator change on flash before it is confirmed.
@@ -20,8 +21,7 @@ pub struct RecordSet {
     operator: PublicKey,
     records_by_key: BTreeMap<RecordKey, Arc<Record>>,
     records_by_id: BTreeMap<RecordId, Arc<Record>>,
-    /// For each closed invitation, the boxes that all its closures list, in ID order.
-    admitted_boxes: BTreeMap<PublicKey, Vec<NodeId>>,
+    roster: Roster,
     /// The last membership record of each box that a closure has unlisted here. Boxes do not exchange these.
     expelled_memberships: BTreeMap<NodeId, Arc<Record>>,
     quotas: BTreeMap<MemberTopic, Quota>,
@@ -41,7 +41,7 @@ impl RecordSet {
             operator,
             records_by_key: BTreeMap::new(),
             records_by_id: BTreeMap::new(),
-            admitted_boxes: BTreeMap::new(),
+            roster: Roster::default(),
             expelled_memberships: BTreeMap::new(),
             quotas: BTreeMap::new(),
             ids_by_set: Default::default(),
@@ -54,8 +54,15 @@ impl RecordSet {
     }
 
     /// `stored_records` are in key order, newest first, and may include outdated ones.
-    pub fn from_stored(operator: PublicKey, stored_records: &[Arc<Record>]) -> Self {
+    pub fn from_stored(
+        operator: PublicKey,
+        closures: &[Closure],
+        stored_records: &[Arc<Record>],
+    ) -> Self {
         let mut records = Self::new(operator);
+        for closure in closures {
+            records.insert_closure(closure);
+        }
         let mut unauthorized_key = None;
         for record in stored_records {
             // An earlier certificate of an expelled box must not list it again.
@@ -92,27 +99,32 @@ impl RecordSet {
         self.records_by_key.insert(key, record.clone());
         self.records_by_id.insert(record.id, record.clone());
         self.size_bytes += record.encoded.len();
-        self.toggle_id(record);
+        self.toggle_id(key.topic.get_set(), record.id);
         if let Content::Membership(member) = &record.content {
             self.expelled_memberships.remove(&member.id);
             self.members.insert(member.id, member.clone());
             self.member_list.take();
         }
-        if key.topic.is_revocation_topic() {
-            self.apply_revocation(record, &mut removed);
+        if key.topic == Topic::Revocation {
+            self.remove_excluded(&mut removed);
         }
         Ok(removed)
     }
 
-    /// Removes the records of the boxes that a revocation or an invitation closure excludes.
-    fn apply_revocation(&mut self, record: &Record, removed: &mut Vec<Arc<Record>>) {
-        if let Content::InvitationClosure(closure) = &record.content {
-            let mut ids: BTreeSet<_> = closure.admitted_boxes.iter().copied().collect();
-            ids.retain(|id| !self.is_excluded(id, &closure.invitation));
-            self.admitted_boxes
-                .insert(closure.invitation, ids.into_iter().collect());
+    /// Returns the records of the boxes that `closure` expels, or `None` if it is in effect already.
+    pub fn insert_closure(&mut self, closure: &Closure) -> Option<Vec<Arc<Record>>> {
+        if self.ids_by_set[SetKind::Roster as usize].contains(&closure.id) {
+            return None;
         }
-        // The copy of a closure that releases 0.5.0 to 0.7.0 signed may have arrived first.
+        self.toggle_id(SetKind::Roster, closure.id);
+        self.roster.insert(closure);
+        let mut removed = Vec::new();
+        self.remove_excluded(&mut removed);
+        Some(removed)
+    }
+
+    /// Removes the records of the boxes that a revocation or a closure excludes.
+    fn remove_excluded(&mut self, removed: &mut Vec<Arc<Record>>) {
         for membership in std::mem::take(&mut self.expelled_memberships).values() {
             self.record_expulsion(membership);
         }
@@ -144,7 +156,7 @@ impl RecordSet {
         self.records_by_id.remove(&record.id);
         self.size_bytes -= record.encoded.len();
         self.removed_bytes += record.encoded.len() as u64;
-        self.toggle_id(&record);
+        self.toggle_id(key.topic.get_set(), record.id);
         if key.topic == Topic::Membership {
             self.members.remove(&key.signer);
             self.member_list.take();
@@ -152,11 +164,10 @@ impl RecordSet {
         Some(record)
     }
 
-    fn toggle_id(&mut self, record: &Record) {
-        let set_index = record.header.key.topic.get_set() as usize;
-        self.digests[set_index] ^= u64::from_le_bytes(record.id.0);
-        if !self.ids_by_set[set_index].remove(&record.id) {
-            self.ids_by_set[set_index].insert(record.id);
+    fn toggle_id(&mut self, set: SetKind, id: RecordId) {
+        self.digests[set as usize] ^= u64::from_le_bytes(id.0);
+        if !self.ids_by_set[set as usize].remove(&id) {
+            self.ids_by_set[set as usize].insert(id);
         }
     }
 
@@ -198,7 +209,7 @@ impl RecordSet {
 
     /// Whether a box with a valid certificate of `invitation` is a member.
     pub fn is_admitted(&self, id: &NodeId, invitation: &PublicKey) -> bool {
-        !self.is_excluded(id, invitation) && !self.is_revoked(id)
+        !self.roster.is_excluded(id, invitation) && !self.is_revoked(id)
     }
 
     /// Like [`Self::is_admitted`], for the certificate of an unlisted box. One that a closure of an
@@ -213,8 +224,10 @@ impl RecordSet {
     fn record_expulsion(&mut self, record: &Arc<Record>) {
         if let Content::Membership(member) = &record.content
             && !self.is_revoked(&member.id)
-            && !self.has_revoking_closure(&member.invitation)
-            && self.is_in_other_closure(&member.id, &member.invitation)
+            && self.roster.is_unreviewed(&member.invitation)
+            && self
+                .roster
+                .is_in_other_closure(&member.id, &member.invitation)
         {
             self.expelled_memberships.insert(member.id, record.clone());
         }
@@ -225,42 +238,19 @@ impl RecordSet {
         (self.expelled_memberships.values()).find(|record| record.id == *id)
     }
 
-    pub(crate) fn has_revoking_closure(&self, invitation: &PublicKey) -> bool {
-        self.iter_topic(Topic::InvitationClosure).any(|record| {
-            record.header.version == REVOKING_CLOSURE_VERSION
-                && matches!(&record.content, Content::InvitationClosure(closure) if closure.invitation == *invitation)
-        })
-    }
-
-    fn is_excluded(&self, id: &NodeId, invitation: &PublicKey) -> bool {
-        (self.get_admitted_boxes(invitation)).is_some_and(|ids| ids.binary_search(id).is_err())
-    }
-
-    /// Returns `None` if `invitation` is open.
-    pub fn get_admitted_boxes(&self, invitation: &PublicKey) -> Option<&[NodeId]> {
-        self.admitted_boxes.get(invitation).map(Vec::as_slice)
-    }
-
-    /// Whether a closed invitation other than `invitation` admits the box `id`.
-    pub fn is_in_other_closure(&self, id: &NodeId, invitation: &PublicKey) -> bool {
-        (self.admitted_boxes.keys())
-            .any(|other| other != invitation && !self.is_excluded(id, other))
+    pub fn roster(&self) -> &Roster {
+        &self.roster
     }
 
     pub fn is_invitation_closed(&self, invitation: &PublicKey) -> bool {
-        self.admitted_boxes.contains_key(invitation)
+        self.roster.is_closed(invitation)
     }
 
     pub fn is_revoked(&self, id: &NodeId) -> bool {
-        self.get_operator_record(Topic::Revocation, derive_slot(id))
-            .is_some()
-    }
-
-    pub fn get_operator_record(&self, topic: Topic, slot: u128) -> Option<&Arc<Record>> {
-        self.get_by_key(&RecordKey {
-            topic,
+        self.records_by_key.contains_key(&RecordKey {
+            topic: Topic::Revocation,
             signer: self.operator,
-            slot,
+            slot: derive_slot(id),
         })
     }
 
@@ -285,21 +275,28 @@ impl RecordSet {
         self.ids_by_set[set as usize].range(ids).copied().collect()
     }
 
-    /// Iterates over the revocations and invitation closures.
-    pub fn iter_revocations(&self) -> impl Iterator<Item = &Arc<Record>> {
-        let records = self.records_by_key.values();
-        records.take_while(|record| record.header.key.topic.is_revocation_topic())
+    pub fn iter_revoked_ids(&self) -> impl Iterator<Item = &NodeId> {
+        self.iter_topic(Topic::Revocation)
+            .filter_map(|record| match &record.content {
+                Content::Revocation(id) => Some(id),
+                _ => None,
+            })
     }
 
+    /// Whether there is a revocation or a closure.
     pub fn has_revocations(&self) -> bool {
-        self.iter_revocations().next().is_some()
+        let sets = &self.ids_by_set[..=SetKind::Roster as usize];
+        sets.iter().any(|ids| !ids.is_empty())
     }
 
-    /// Whether a box that lists no other member may be the last of its mesh: it has revocations,
-    /// and no closure admits another box that is not revoked.
+    /// Whether a box that lists no other member may be the last of its mesh: the operator has
+    /// revoked a box or admitted this one, and no closure admits another box that is not revoked.
     pub fn may_be_last_box(&self, id: &NodeId) -> bool {
-        let mut admitted_ids = self.admitted_boxes.values().flatten();
-        self.has_revocations() && admitted_ids.all(|other| other == id || self.is_revoked(other))
+        let revoked_ids = BTreeSet::from_iter(self.iter_revoked_ids().map(IdPrefix::from));
+        let lists = self.roster.admitted_boxes().values();
+        let mut admitted_ids = lists.flat_map(|ids| ids.iter()).peekable();
+        (!revoked_ids.is_empty() || admitted_ids.peek().is_some())
+            && admitted_ids.all(|other| *other == id.into() || revoked_ids.contains(other))
     }
 
     pub fn iter_topic(&self, topic: Topic) -> impl Iterator<Item = &Arc<Record>> {
@@ -336,7 +333,7 @@ impl RecordSet {
 
     /// Of the revocations and closures.
     pub fn revocation_digest(&self) -> u64 {
-        self.digests[SetKind::Revocations as usize] ^ self.digests[SetKind::Closures as usize]
+        self.digests[SetKind::Revocations as usize] ^ self.digests[SetKind::Roster as usize]
     }
 
     pub fn compute_digest(&self) -> u64 {

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Topic {
     Revocation,
+    /// Like the next two, signed only by releases up to 0.7.0.
     InvitationClosure,
-    /// Like the next, signed only by releases up to 0.7.0.
     Template,
     TemplateHistory,
     Membership,
@@ -19,7 +19,8 @@ pub enum Topic {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum SetKind {
     Revocations,
-    Closures,
+    /// The closures of invitations. They are entries of the log, which transfers them.
+    Roster,
     Members,
     /// Advertisements and evidence.
     MemberRecords,
@@ -28,14 +29,14 @@ pub enum SetKind {
 impl SetKind {
     pub const ALL: [Self; 4] = [
         Self::Revocations,
-        Self::Closures,
+        Self::Roster,
         Self::Members,
         Self::MemberRecords,
     ];
 
     /// Whether its records can end a box's membership. They pass the revocation gate.
     pub fn is_revoking(self) -> bool {
-        self <= Self::Closures
+        self <= Self::Roster
     }
 }
 
@@ -43,19 +44,13 @@ impl Topic {
     pub fn get_set(self) -> SetKind {
         match self {
             Self::Revocation => SetKind::Revocations,
-            Self::InvitationClosure => SetKind::Closures,
             Self::Membership => SetKind::Members,
-            Self::Template | Self::TemplateHistory | Self::Member(_) => SetKind::MemberRecords,
+            _ => SetKind::MemberRecords,
         }
     }
 
     pub fn is_operator_topic(self) -> bool {
         self < Self::Membership
-    }
-
-    /// Whether a record of this topic can end a box's membership.
-    pub fn is_revocation_topic(self) -> bool {
-        self <= Self::InvitationClosure
     }
 }
 

@@ -4,21 +4,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kvmesh_core::identity::{NodeId, PublicKey};
-use kvmesh_platform::Disk;
 
-use crate::content::{Content, Member};
-use crate::credentials::Credentials;
+use crate::content::Member;
 use crate::error::{MeshError, RecordError};
+use crate::own_records::get_generation;
 use crate::record::Record;
 use crate::record_set::RecordSet;
-use crate::storage::Storage;
+use crate::roster::Closure;
 use crate::topic::Topic;
 
-/// Encodes the members, revocations and closures of `records` for [`MeshView::decode`].
+/// Encodes the revocations and members of `records` for [`MeshView::decode`].
 pub fn encode_view(box_id: NodeId, records: &RecordSet) -> Bytes {
     let mut encoded = box_id.0.to_vec();
     for record in records
-        .iter_revocations()
+        .iter_topic(Topic::Revocation)
         .chain(records.iter_topic(Topic::Membership))
     {
         encoded.extend_from_slice(&record.encoded);
@@ -26,27 +25,20 @@ pub fn encode_view(box_id: NodeId, records: &RecordSet) -> Bytes {
     encoded.into()
 }
 
-/// Records that the operator signed, for a box to confirm.
+/// Revocations that the operator signed, for a box to confirm.
 pub struct SignedChange {
     pub encoded: Bytes,
-}
-
-impl SignedChange {
-    /// Whether it has a revocation or a closure.
-    pub fn has_revocation(&self, operator: &PublicKey) -> bool {
-        (Record::verify_all(operator, &self.encoded).flatten())
-            .any(|record| record.header.key.topic.is_revocation_topic())
-    }
 }
 
 pub struct MeshView {
     /// The box that exported the view.
     pub box_id: NodeId,
     pub operator: PublicKey,
-    pub(crate) records: RecordSet,
+    pub records: RecordSet,
 }
 
 impl MeshView {
+    /// The view has no closures until [`Self::merge_closures`].
     pub fn decode(operator: PublicKey, encoded: &[u8]) -> Result<Self, MeshError> {
         let (box_id, encoded) = encoded
             .split_first_chunk()
@@ -62,15 +54,10 @@ impl MeshView {
         })
     }
 
-    /// Reads the records on the disk of a stopped box.
-    pub async fn load(disk: &dyn Disk, credentials: &Credentials) -> Result<Self, MeshError> {
-        let (_, stored_records) = Storage::load(disk, &credentials.operator).await?;
-        let records = RecordSet::from_stored(credentials.operator, &stored_records);
-        Ok(Self {
-            box_id: credentials.key_pair.public_key(),
-            operator: credentials.operator,
-            records,
-        })
+    pub fn merge_closures(&mut self, closures: &[Closure]) {
+        for closure in closures {
+            self.records.insert_closure(closure);
+        }
     }
 
     /// Adds the valid records of `encoded`. Returns the encoding of those that the view lacked.
@@ -81,24 +68,18 @@ impl MeshView {
             .collect()
     }
 
-    /// Returns each revocation and closure.
-    pub fn list_revocation_records(&self) -> Vec<SignedChange> {
-        (self.records.iter_revocations())
-            .map(|record| SignedChange {
-                encoded: record.encoded.clone(),
-            })
-            .collect()
+    pub fn get_revoked_boxes(&self) -> Vec<NodeId> {
+        self.records.iter_revoked_ids().copied().collect()
     }
 
-    pub fn get_revoked_boxes(&self) -> Vec<NodeId> {
-        let get_id = |record: &Arc<Record>| match record.content {
-            Content::Revocation(id) => Some(id),
-            _ => None,
-        };
-        self.records
-            .iter_topic(Topic::Revocation)
-            .filter_map(get_id)
-            .collect()
+    /// Whether the box of `member` may hold a certificate of another invitation.
+    pub fn may_have_other_certificate(&self, member: &Member) -> bool {
+        let record = self.records.get_membership_record(member.id);
+        record.is_some_and(|record| get_generation(record) > 0)
+            || self
+                .records
+                .roster()
+                .is_in_other_closure(&member.id, &member.invitation)
     }
 
     pub fn get_members(&self) -> Arc<[Arc<Member>]> {

@@ -13,7 +13,7 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_engine::Model;
-use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig, MeshView};
+use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig, load_view};
 use kvmesh_net::neighbors::{NeighborConfig, Neighbors};
 use kvmesh_node::{Node, NodeConfig, Policy};
 use kvmesh_platform::os::{
@@ -250,7 +250,7 @@ async fn load_identity(disk: &dyn Disk) -> std::io::Result<(Option<Credentials>,
         Ok(addresses) => addresses,
         Err(error) => {
             // Without any address or other member, the box would pass for the first of a new mesh.
-            let view = MeshView::load(disk, &credentials).await;
+            let view = load_view(disk, &credentials).await;
             if !view.is_ok_and(|view| view.get_members().len() > 1) {
                 return Err(error);
             }
@@ -292,7 +292,7 @@ async fn wait_for_mesh_files(disk: &dyn Disk, shutdown: &api::Shutdown) {
     loop {
         tokio::time::sleep(RECOVERY_POLL_INTERVAL).await;
         if let Ok((Some(credentials), _)) = load_identity(disk).await
-            && MeshView::load(disk, &credentials).await.is_ok()
+            && load_view(disk, &credentials).await.is_ok()
         {
             return shutdown.wait_until_idle().await;
         }

@@ -294,7 +294,7 @@ impl ChangeLog {
                     &snapshot.members_view,
                     cluster.settings().create_open_invitation().id(),
                 )?;
-                (Subject::InvitationClosure, signed.into(), [None, None])
+                (Subject::InvitationClosure, signed, [None, None])
             }
         };
         let change = Change {

@@ -224,7 +224,7 @@ impl SimulatedCluster {
             let mesh = self.get_mesh(node)?;
             let operator = self.operator.clone();
             let submit = async move {
-                let confirmation = operator.submit_change(&mesh, &closure.into(), None).await?;
+                let confirmation = operator.submit_change(&mesh, &closure, None).await?;
                 confirmation
                     .quorum_error
                     .map_or(Ok(()), |error| Err(error.into()))

@@ -3,6 +3,7 @@
 //! No box can sign the operator's records again. So the blob of an imported entry is the signed
 //! record itself, and every replica derives the same entry from it.
 
+mod closures;
 pub mod names;
 mod templates;
 
@@ -17,6 +18,7 @@ use crate::body::{EntryBody, EntryError, Key, Value};
 use crate::entry::Entry;
 use crate::id::NameHash;
 use crate::names::NamedTemplate;
+pub use closures::{import_closures, is_closure_copy};
 
 /// What a record says about one key.
 struct ImportedValue {
@@ -48,8 +50,8 @@ pub fn import_records<'a>(
 /// Returns the entries that the records in `blob` stand for.
 pub fn derive_entries(operator: &PublicKey, blob: &[u8]) -> Result<Vec<Arc<Entry>>, EntryError> {
     let records = verify_records(operator, blob)?;
-    let note = match &records[..] {
-        [record] => templates::decode_note(record),
+    let textless_body = match &records[..] {
+        [record] => templates::decode_note(record).or_else(|| closures::decode_closure(record)),
         _ => None,
     };
     let create_body = |imported: ImportedValue| EntryBody {
@@ -66,7 +68,7 @@ pub fn derive_entries(operator: &PublicKey, blob: &[u8]) -> Result<Vec<Arc<Entry
     let blob_ref = BlobRef::compute(blob);
     let bodies = decode_values(&records).into_iter().map(create_body);
     bodies
-        .chain(note)
+        .chain(textless_body)
         .map(|body| Entry::import(operator, &body, blob_ref))
         .collect()
 }

@@ -63,6 +63,18 @@ impl ActiveSets {
         members.copied().collect()
     }
 
+    /// Whether the members for which `is_present` holds are a quorum of `compute_size` in every set.
+    pub fn has_quorum(
+        &self,
+        compute_size: fn(usize) -> usize,
+        is_present: impl Fn(&NodeId) -> bool,
+    ) -> bool {
+        self.sets.iter().all(|set| {
+            set.members.iter().filter(|id| is_present(id)).count()
+                >= compute_size(set.members.len())
+        })
+    }
+
     /// False if no set is named, or only as few boxes as an old card of the first box names.
     pub fn is_usable(&self) -> bool {
         self.collect_members().len() >= MIN_COPY_COUNT

@@ -1,5 +1,6 @@
 //! Finds the items that only a peer has, by comparing digests of ever smaller ranges of IDs.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use kvmesh_core::digest::Digest;
@@ -58,6 +59,12 @@ pub trait ItemSet<Id> {
 impl ItemSet<EntryId> for Register {
     fn list_ids(&self, ids: RangeInclusive<EntryId>) -> Vec<EntryId> {
         self.iter_range(ids).map(|entry| entry.id()).collect()
+    }
+}
+
+impl ItemSet<EntryId> for BTreeSet<EntryId> {
+    fn list_ids(&self, ids: RangeInclusive<EntryId>) -> Vec<EntryId> {
+        self.range(ids).copied().collect()
     }
 }
 

@@ -62,6 +62,8 @@ pub enum Request {
     },
     /// The response is a [`ListResponse`].
     List { summary: Summary, range: IdRange },
+    /// Lists only the closures, which must not wait for other entries. The response is a [`Listing`].
+    ListRoster(IdRange),
     /// The response is `Bytes`: one page, from `offset`, of the concatenated `Option<Bytes>` of
     /// the entries `ids`.
     GetEntries { ids: Vec<EntryId>, offset: u32 },

@@ -12,7 +12,7 @@ use kvmesh_log::sync::{
     BaseChoice, BlobSketch, Chunk, ChunkQuery, ChunkRequest, ChunkResponse, EncodedBlob,
     MAX_CHUNK_BYTES, MAX_WINDOW_SIZE, Request,
 };
-use kvmesh_log::{BlobRef, Entry, Key};
+use kvmesh_log::{BlobRef, Entry, Key, roster};
 use kvmesh_platform::ReadPriority;
 use kvmesh_platform::rate_limiter::RateLimiter;
 use tokio::sync::oneshot;
@@ -148,9 +148,15 @@ impl Log {
         if !self.has_blob(&request.blob) {
             return responder.respond(&encode(&ChunkResponse::Missing));
         }
-        if !self
-            .directory()
-            .admit_blob_request(&peer, request.revocation_digest)
+        // The gate waits for imported closures, so they pass it. A base would reveal part of a text.
+        let is_closure = request.base == BaseChoice::None
+            && self.read(|register| {
+                roster::iter_entries(register).any(|entry| entry.blob() == Some(request.blob))
+            });
+        if !is_closure
+            && !self
+                .directory()
+                .admit_blob_request(&peer, request.revocation_digest)
         {
             return responder.respond(&encode(&ChunkResponse::Withheld));
         }

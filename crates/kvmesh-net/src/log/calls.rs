@@ -34,6 +34,8 @@ impl CallPolicy {
     pub const BACKGROUND_READ: Self = Self::new(Priority::Deadline, 4, 1000, 2000);
     /// Its further requests. The peer has just responded, so its silence is loss.
     pub const CONTINUED_READ: Self = Self::new(Priority::Immediate, 24, 600, 600);
+    /// A closure can expel a box, so it has the deadline of a revocation.
+    pub const ROSTER: Self = Self::new(Priority::Revocation, 7, 500, 4000);
     pub const NEARBY: Self = Self::new(Priority::Deadline, 8, 500, 3000);
     /// The response may wait in a relay's queue, which early retries would fill.
     pub const DISTANT: Self = Self::new(Priority::DistantExpedited, 5, 2000, 8000);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::sync::Link;
-use kvmesh_records::Member;
+use kvmesh_records::{Closure, Member};
 
 /// The log calls these methods without holding its own lock, and they must not call the log.
 pub(crate) trait MemberDirectory: Send + Sync {
@@ -36,6 +36,9 @@ pub(crate) trait MemberDirectory: Send + Sync {
 
     /// Notes a successful read, in which `peer` has responded. Later entries arrive over the links.
     fn record_quorum_read(&self, peer: Option<NodeId>);
+
+    /// Puts all `closures` of the log into effect.
+    fn apply_closures(&self, closures: &[Closure]);
 
     fn get_revocation_digest(&self) -> u64;
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kvmesh_core::codec::decode;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_log::sync::{PeerState, Request, Summary};
-use kvmesh_log::{BlobRef, Entry, InsertError, Insertion, Key, Register, ZoneId};
+use kvmesh_log::{BlobRef, Entry, InsertError, Insertion, Key, Register, ZoneId, roster};
 use kvmesh_platform::Platform;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, watch};
@@ -263,6 +263,8 @@ impl Log {
     }
 
     pub(super) fn notify_change(&self) {
+        self.directory()
+            .apply_closures(&self.read(roster::list_closures));
         self.inner.driver_wakeup.notify_one();
         self.inner.saver_wakeup.notify_one();
         let mut subscribers = self.inner.subscribers.lock();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::sync::{IdRange, ListResponse, Listing, PeerState, Request, Summary};
-use kvmesh_log::{BlobRef, Entry, EntryError, EntryId, Insertion, MAX_ENTRY_BYTES};
+use kvmesh_log::{BlobRef, Entry, EntryError, EntryId, Insertion, MAX_ENTRY_BYTES, roster};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::calls::CallPolicy;
@@ -30,6 +30,8 @@ struct EntrySource<'a> {
     policy: CallPolicy,
     /// The peer's latest. Without one, it is taken to have the blobs of its entries.
     summary: Option<Summary>,
+    /// Limits the listings to the closures, and is called for each page that arrives.
+    on_roster_page: Option<&'a (dyn Fn() + Sync)>,
 }
 
 impl PullSource for EntrySource<'_> {
@@ -41,7 +43,10 @@ impl PullSource for EntrySource<'_> {
         listing: &Listing,
         range: IdRange,
     ) -> (Vec<EntryId>, Vec<IdRange>) {
-        self.log.read(|register| listing.compare(register, range))
+        self.log.read(|register| match self.on_roster_page {
+            Some(_) => listing.compare(&roster::list_ids(register), range),
+            None => listing.compare(register, range),
+        })
     }
 
     fn retain_missing(&mut self, ids: &mut Vec<EntryId>) {
@@ -50,6 +55,12 @@ impl PullSource for EntrySource<'_> {
     }
 
     async fn request_listings(&mut self, ranges: &[IdRange]) -> Option<Vec<Listing>> {
+        if self.on_roster_page.is_some() {
+            let request = Request::ListRoster(ranges[0]);
+            return Some(vec![
+                self.log.call_peer(self.peer, &request, self.policy).await?,
+            ]);
+        }
         let request = self.log.request_listing(self.peer, ranges[0], self.policy);
         let response = request.await?;
         self.summary = Some(response.summary);
@@ -61,7 +72,9 @@ impl PullSource for EntrySource<'_> {
             ids: ids.to_vec(),
             offset: prefix.len() as u32,
         };
-        self.log.call_peer(self.peer, &request, self.policy).await
+        let page = self.log.call_peer(self.peer, &request, self.policy).await?;
+        self.on_roster_page.inspect(|report| report());
+        Some(page)
     }
 
     async fn accept_items(&mut self, items: &[(EntryId, Bytes)]) -> Option<usize> {
@@ -154,6 +167,28 @@ impl Log {
         Some(())
     }
 
+    /// Returns `Some` once this box has the closures of `peer`. Unlike a merge, it needs no blob that
+    /// the revocation gate withholds. `is_awaited` tells that a command or a join waits for it.
+    pub(crate) async fn pull_roster(
+        &self,
+        peer: NodeId,
+        is_awaited: bool,
+        on_page: &(dyn Fn() + Sync),
+    ) -> Option<()> {
+        let mut source = EntrySource {
+            log: self,
+            peer,
+            policy: match is_awaited {
+                true => CallPolicy::CONTINUED_READ,
+                false => CallPolicy::ROSTER,
+            },
+            summary: None,
+            on_roster_page: Some(on_page),
+        };
+        let root = source.request_listings(&[IdRange::default()]).await?;
+        download_listing(&mut source, root).await?.then_some(())
+    }
+
     /// The first request follows `first_policy`, and the others `policy`.
     pub(super) async fn pull_entries(
         &self,
@@ -184,6 +219,7 @@ impl Log {
                 peer,
                 policy,
                 summary: Some(root.summary),
+                on_roster_page: None,
             };
             if is_covered || download_listing(&mut source, Vec::from_iter(root.listing)).await? {
                 let mut replica = self.lock_replica();
@@ -214,6 +250,7 @@ impl Log {
             peer,
             policy: self.select_policy(&peer),
             summary: None,
+            on_roster_page: None,
         };
         fetch_items(&mut source, ids.to_vec()).await.map(drop)
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use kvmesh_core::codec::{decode, encode};
+use kvmesh_log::roster;
 use kvmesh_log::sync::{ListResponse, Listing, Request, encode_entry_page};
 use tokio::sync::mpsc;
 
@@ -61,6 +62,10 @@ impl Log {
                     };
                     drop(replica);
                     responder.respond(&encode(&response));
+                }
+                Request::ListRoster(range) => {
+                    let ids = self.read(roster::list_ids);
+                    responder.respond(&encode(&Listing::create(&ids, range)));
                 }
                 Request::GetEntries { ids, offset } => {
                     let page = self.read(|register| {

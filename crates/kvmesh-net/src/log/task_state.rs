@@ -16,9 +16,9 @@ use super::segments::Segments;
 
 /// What a start has read from flash.
 pub(crate) struct StoredLog {
-    pub(super) operator_key: PublicKey,
+    pub operator_key: PublicKey,
     pub(super) segments: Segments,
-    pub(super) entries: Vec<Arc<Entry>>,
+    pub entries: Vec<Arc<Entry>>,
     pub(super) blobs: Vec<BlobRef>,
 }
 

@@ -141,7 +141,7 @@ impl AddressSearch {
     async fn query_any_member(&self, peers: &[NodeId]) {
         let query_peer = |peer: &NodeId| {
             self.comparer
-                .compare_with(*peer, SetKind::Closures, RetryPolicy::PERSISTENT)
+                .compare_with(*peer, SetKind::Roster, RetryPolicy::PERSISTENT)
         };
         let mut queries =
             FuturesUnordered::from_iter(peers.iter().take(QUERIED_PEER_COUNT).map(query_peer));

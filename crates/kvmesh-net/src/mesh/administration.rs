@@ -10,7 +10,7 @@ use kvmesh_control::backoff::Backoff;
 use kvmesh_control::protocol::Request;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::sync::{ItemId, Offer};
-use kvmesh_records::{RecordId, RecordKey, SetKind, encode_view};
+use kvmesh_records::{RecordId, SetKind, encode_view};
 use tokio::time::{Instant, sleep};
 
 use super::calls::RetryPolicy;
@@ -59,23 +59,17 @@ impl Mesh {
         .map(str::to_owned)
     }
 
-    /// Encodes the members, revocations and closures for [`super::MeshView::decode`].
+    /// Encodes the members and revocations for [`super::MeshView::decode`].
     pub fn export_view(&self) -> Bytes {
         encode_view(self.local_id(), &self.lock_state().records)
     }
 
-    /// Resolves once `peer` has this box's revocations and closures of `keys` on flash. Another record
-    /// of the same key, such as a closure of an earlier release, has the same effect.
-    pub(super) async fn wait_until_saved(&self, peer: NodeId, keys: &[RecordKey]) -> Option<()> {
+    /// Resolves once `peer` has the revocations `ids` on flash.
+    pub(super) async fn wait_until_saved(&self, peer: NodeId, ids: &[RecordId]) -> Option<()> {
         let deadline = Instant::now() + PEER_SAVE_TIMEOUT;
         let mut poll_count = 0;
-        let groups = keys.chunk_by(|key, other| key.topic == other.topic);
-        for keys in groups.flat_map(|keys| keys.chunks(RecordId::MAX_LISTED_COUNT)) {
-            let get_id = |key| Some(self.lock_state().records.get_by_key(key)?.id);
-            let request = Request::Confirm {
-                set: keys[0].topic.get_set(),
-                ids: keys.iter().map(get_id).collect::<Option<_>>()?,
-            };
+        for ids in ids.chunks(RecordId::MAX_LISTED_COUNT) {
+            let request = Request::Confirm(ids.to_vec());
             while !self
                 .inner
                 .replica

@@ -56,10 +56,12 @@ impl Comparer {
             let digests = self.request_digests(peer, last_set, policy).await?;
             for (set, digest) in std::iter::zip(SetKind::ALL, &digests) {
                 if !self.replica.lock_state().sync.has_had_digest(set, *digest) {
-                    self.replica.pull_set(peer, set, Some(policy)).await?;
+                    self.replica
+                        .pull_set(&self.log, peer, set, Some(policy))
+                        .await?;
                 }
                 match set {
-                    SetKind::Closures => self
+                    SetKind::Roster => self
                         .replica
                         .lock_state()
                         .reconcile(Message::HasRevocations(peer)),
@@ -81,7 +83,7 @@ impl Comparer {
     pub(super) async fn run_comparison(self: Arc<Self>, peer: NodeId, purpose: Purpose) {
         let policy = RetryPolicy::PROBE.with_urgency(purpose != Purpose::Sync);
         let last_set = match purpose {
-            Purpose::Revocations => SetKind::Closures,
+            Purpose::Revocations => SetKind::Roster,
             Purpose::Periodic => self.begin_periodic_comparison(),
             Purpose::Sync => SetKind::MemberRecords,
         };
@@ -99,7 +101,7 @@ impl Comparer {
         let is_stable = std::mem::replace(&mut state.compared_member_digest, digest) == digest;
         match is_stable && !state.is_joining && !state.sync.is_pulling(SetKind::Members) {
             true => SetKind::Members,
-            false => SetKind::Closures,
+            false => SetKind::Roster,
         }
     }
 
@@ -196,7 +198,7 @@ impl Comparer {
         let state = &mut *self.replica.lock_state();
         let last_set = match last_set.is_revoking() || state.admit_exchange(&peer) {
             true => last_set,
-            false => SetKind::Closures,
+            false => SetKind::Roster,
         };
         let records = state.records.digests()[..=last_set as usize].to_vec();
         Digests { log, records }
@@ -206,7 +208,7 @@ impl Comparer {
         self.log.handle_summary(peer, &digests.log);
         let mut state = self.replica.lock_state();
         let own_digests = state.records.digests();
-        let is_equal = (digests.records).starts_with(&own_digests[..=SetKind::Closures as usize]);
+        let is_equal = (digests.records).starts_with(&own_digests[..=SetKind::Roster as usize]);
         state.reconcile(match is_equal {
             true => Message::Acknowledged(peer),
             false => Message::Differs(peer),

@@ -10,7 +10,9 @@ use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::sync::Link;
 use kvmesh_platform::timing::advance_deadline;
-use kvmesh_records::{Certificate, MAX_MEMBER_COUNT, Member, is_invitation_full, is_zone_full};
+use kvmesh_records::{
+    Certificate, Closure, MAX_MEMBER_COUNT, Member, is_invitation_full, is_zone_full,
+};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -171,6 +173,10 @@ impl MemberDirectory for Mutex<State> {
         if !state.has_synced {
             state.select_links_now();
         }
+    }
+
+    fn apply_closures(&self, closures: &[Closure]) {
+        self.lock().apply_closures(closures);
     }
 
     fn get_revocation_digest(&self) -> u64 {

@@ -129,7 +129,11 @@ impl Driver {
         let get_currency = || replica.lock_state().currency.clone();
         match action {
             Action::Transmit(set, transmit) => {
-                platform.spawn(replica.clone().run_transmit(set, transmit));
+                platform.spawn(
+                    replica
+                        .clone()
+                        .run_transmit(self.log.clone(), set, transmit),
+                );
             }
             Action::Unlink(peer) => replica.send_request(peer, &Request::Unlink),
             Action::SyncLink { peer, is_up } => {

@@ -7,17 +7,15 @@ use bytes::Bytes;
 use kvmesh_control::protocol::{
     Announcement, ListResponse, MAX_CHUNK_BYTES, MAX_RANGE_COUNT, Request,
 };
-use kvmesh_core::codec::{decode_prefix, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::sync::{IdRange, Listing, Offer, Transmit};
-use kvmesh_records::{
-    ClosureCandidates, MAX_RECORD_BYTES, Record, RecordId, SetKind, Topic, Urgency,
-};
+use kvmesh_records::{MAX_RECORD_BYTES, Record, RecordId, SetKind, Topic, Urgency};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
 use super::calls::RetryPolicy;
 use super::replica::RecordReplica;
+use crate::log::Log;
 use crate::pull::{PullSource, download_listing, fetch_items};
 
 pub const DOWNLOAD_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -69,15 +67,6 @@ impl RecordSource<'_> {
             RetryPolicy::NORMAL
         }
     }
-
-    /// Returns the rest of the closure `id` if it lists exactly the boxes of an invitation.
-    fn complete_closure(&self, id: RecordId, prefix: &[u8]) -> Option<Bytes> {
-        (self.set == SetKind::Closures && prefix.len() <= MAX_CHUNK_BYTES).then_some(())?;
-        let (size_bytes, record_prefix) = decode_prefix::<Option<usize>>(prefix)?;
-        let candidates = ClosureCandidates::find(&self.replica.lock_state().records, size_bytes?)?;
-        let closure = candidates.complete_record(&self.replica.operator_key, id, record_prefix)?;
-        Some(Bytes::from(encode(&Some(&closure.encoded))).slice(prefix.len()..))
-    }
 }
 
 impl PullSource for RecordSource<'_> {
@@ -117,16 +106,12 @@ impl PullSource for RecordSource<'_> {
     }
 
     async fn request_page(&mut self, ids: &[RecordId], prefix: &[u8]) -> Option<Bytes> {
-        if let rest @ Some(_) = self.complete_closure(ids[0], prefix) {
-            return rest;
-        }
         let request = Request::Get {
             ids: ids.to_vec(),
             offset: prefix.len() as u32,
         };
         let page = self.call(&request).await?;
-        let mut state = self.replica.lock_state();
-        (state.sync.get_machine(self.set)).record_progress(Instant::now().into_std());
+        self.replica.record_progress(self.set);
         Some(page)
     }
 
@@ -146,10 +131,15 @@ impl RecordReplica {
         (self.transport.peers().get_status(peer)).was_heard_within(RUNNING_PEER_PERIOD)
     }
 
-    pub(super) async fn run_transmit(self: Arc<Self>, set: SetKind, transmit: Transmit<RecordId>) {
+    pub(super) async fn run_transmit(
+        self: Arc<Self>,
+        log: Log,
+        set: SetKind,
+        transmit: Transmit<RecordId>,
+    ) {
         let result = match transmit {
             Transmit::Push { peer, ref ids } => self.push_records(peer, set, ids).await,
-            Transmit::List { peer } => self.pull_set(peer, set, None).await,
+            Transmit::List { peer } => self.pull_set(&log, peer, set, None).await,
             Transmit::Fetch { peer, ref ids } => {
                 let mut source = self.create_source(peer, set, None);
                 source.missing_count = ids.len();
@@ -165,6 +155,12 @@ impl RecordReplica {
         let state = &mut *self.lock_state();
         (state.sync).finish_transmit(set, &transmit, result.is_some(), Instant::now());
         state.driver_wakeup.notify_one();
+    }
+
+    fn record_progress(&self, set: SetKind) {
+        let sync = &mut self.lock_state().sync;
+        sync.get_machine(set)
+            .record_progress(Instant::now().into_std());
     }
 
     fn create_source(
@@ -186,10 +182,15 @@ impl RecordReplica {
     /// Downloads the records of `set` that only `peer` has.
     pub(super) async fn pull_set(
         &self,
+        log: &Log,
         peer: NodeId,
         set: SetKind,
         policy: Option<RetryPolicy>,
     ) -> Option<()> {
+        if set == SetKind::Roster {
+            let on_page = || self.record_progress(set);
+            return log.pull_roster(peer, policy.is_some(), &on_page).await;
+        }
         let mut source = self.create_source(peer, set, policy);
         let is_complete = match source.request_listings(&[IdRange::default()]).await {
             Some(root) => download_listing(&mut source, root).await,

@@ -108,7 +108,7 @@ impl Mesh {
         let records = &self.lock_state().records;
         (records.members().get(id)).is_some_and(|member| {
             records.is_invitation_closed(&member.invitation)
-                || records.is_in_other_closure(id, &member.invitation)
+                || records.roster().is_in_other_closure(id, &member.invitation)
         })
     }
 

@@ -304,7 +304,7 @@ impl Joiner {
         let repetition = self.replica.transport.repeat_packets(address, copy_count);
         let fetch = |policy| {
             self.replica
-                .pull_set(peer, SetKind::Revocations, Some(policy))
+                .pull_set(&self.log, peer, SetKind::Revocations, Some(policy))
         };
         if copy_count < MIN_PERSISTENT_COPY_COUNT {
             if let Ok(result) = timeout(MEASURED_COPY_TIMEOUT, fetch(RetryPolicy::REPEATED)).await {

@@ -140,7 +140,7 @@ impl Joiner {
         } else if self.replica.get_member(&peer).is_none() && !is_excluded() {
             if (self
                 .comparer
-                .sync_with_peer(peer, SetKind::Closures, RetryPolicy::NORMAL)
+                .sync_with_peer(peer, SetKind::Roster, RetryPolicy::NORMAL)
                 .await)
                 .is_none()
             {

@@ -1,6 +1,6 @@
 //! Membership, and the signed records that every box stores.
 //!
-//! The sync protocol replicates the revocations, the closures, the member list and the members' own
+//! The sync protocol replicates the revocations, the member list and the members' own
 //! records: a new record is pushed over a few links, and comparisons of digests repair what pushes miss.
 
 mod address_search;
@@ -31,8 +31,9 @@ pub use kvmesh_log::templates::PublishedTemplate;
 pub use kvmesh_records::{
     Credentials, InsertError, Invitation, KnownMembers, MAX_BOXES_PER_OPEN_INVITATION,
     MAX_LABEL_BYTES, MAX_MEMBER_COUNT, MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, Member, MemberRecord,
-    MemberTopic, MeshError, MeshView, REPLICA_COUNT, RecordError, SEED_MEMBERS_PATH, SignedChange,
-    Urgency,
+    MemberTopic, MeshError, MeshView, REPLICA_COUNT, Record, RecordError, SEED_MEMBERS_PATH,
+    SignedChange, Urgency,
 };
+pub use persistence::load_view;
 pub use state::{MeshChange, MeshConfig};
 pub use template_wait::TextTimeout;

@@ -1,4 +1,4 @@
-//! Writes the records to flash, and reads those that failed at the start.
+//! Loads the records, writes them to flash, and reads again those that failed at the start.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -6,16 +6,55 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_control::backoff::Backoff;
-use kvmesh_log::legacy::import_records;
+use kvmesh_core::identity::PublicKey;
+use kvmesh_log::legacy::{import_closures, import_records, is_closure_copy};
+use kvmesh_log::roster::decode_closure;
 use kvmesh_platform::timing::advance_deadline;
 use kvmesh_platform::{Disk, retry_until_success};
-use kvmesh_records::{Record, Storage, format_segment_path};
+use kvmesh_records::{Credentials, MeshView, Record, RecordSet, Storage, format_segment_path};
 use tokio::time::Instant;
 
 use super::replica::RecordReplica;
-use crate::log::Log;
+use crate::log::{Log, StoredLog};
 
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
+
+/// What a start has read from flash.
+pub(super) struct StoredState {
+    pub storage: Storage,
+    pub records: Vec<Arc<Record>>,
+    pub log: StoredLog,
+}
+
+impl StoredState {
+    pub async fn load(disk: &dyn Disk, operator: PublicKey) -> io::Result<Self> {
+        let (storage, records) = Storage::load(disk, &operator).await?;
+        let log = StoredLog::load(disk, operator).await?;
+        Ok(Self {
+            storage,
+            records,
+            log,
+        })
+    }
+
+    pub fn create_record_set(&self) -> RecordSet {
+        let operator = self.log.operator_key;
+        let old_entries = import_closures(&operator, &self.records).entries;
+        let entries = self.log.entries.iter().chain(&old_entries);
+        let closures = Vec::from_iter(entries.filter_map(decode_closure));
+        RecordSet::from_stored(operator, &closures, &self.records)
+    }
+}
+
+/// Reads the members, revocations and closures on the disk of a stopped box.
+pub async fn load_view(disk: &dyn Disk, credentials: &Credentials) -> io::Result<MeshView> {
+    let stored = StoredState::load(disk, credentials.operator).await?;
+    Ok(MeshView {
+        box_id: credentials.key_pair.public_key(),
+        operator: credentials.operator,
+        records: stored.create_record_set(),
+    })
+}
 
 pub(super) struct RecordStore {
     pub replica: Arc<RecordReplica>,
@@ -24,12 +63,15 @@ pub(super) struct RecordStore {
 }
 
 impl RecordStore {
-    /// Moves the templates and names of releases up to 0.7.0 from `stored_records` into the log.
+    /// Moves the closures, templates and names of releases up to 0.7.0 from `stored_records` into the log.
     /// They stay in their segments until the log has them on flash.
     pub(super) fn import_old_records(self: &Arc<Self>, stored_records: &[Arc<Record>]) {
         let (mut entries, mut blobs) = (Vec::new(), Vec::new());
         let mut records = BTreeMap::new();
-        for record in stored_records {
+        for record in stored_records
+            .iter()
+            .filter(|record| !is_closure_copy(record, stored_records))
+        {
             match import_records(&self.replica.operator_key, [record]) {
                 Ok((new_entries, new_blobs)) if !new_entries.is_empty() => {
                     entries.extend(new_entries);

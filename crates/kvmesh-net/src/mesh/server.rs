@@ -101,12 +101,12 @@ impl RecordServer {
                 &ids,
                 offset,
             )?),
-            Request::Confirm { set, ids } => {
+            Request::Confirm(ids) => {
                 let mut state = self.replica.lock_state();
                 let is_saved =
                     |id| state.records.get_by_id(id).is_some() && !state.unsaved_ids.contains(id);
                 let are_saved = ids.iter().all(is_saved);
-                state.receive_offer(peer, set, Offer::Ids(ids));
+                state.receive_offer(peer, SetKind::Revocations, Offer::Ids(ids));
                 encode_message(&are_saved)
             }
             Request::Broadcast(request) => self.broadcaster.handle_broadcast_request(peer, request),
@@ -169,7 +169,7 @@ fn list_ranges(
     Some(ListResponse(listings))
 }
 
-/// Until the gate is open to `peer`, it gets only revocations, closures and this box's membership record.
+/// Until the gate is open to `peer`, it gets only revocations and this box's membership record.
 fn read_page(state: &mut State, peer: &NodeId, ids: &[RecordId], offset: u32) -> Option<Bytes> {
     let mut records = ids.iter().filter_map(|id| state.records.get_by_id(id));
     let is_public = records.all(|record| {

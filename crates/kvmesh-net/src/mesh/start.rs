@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kvmesh_platform::Platform;
-use kvmesh_records::{MeshError, Storage};
+use kvmesh_records::{MeshError, Storage, Topic};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -14,25 +14,29 @@ use super::driver::Driver;
 use super::handle::{Inner, Mesh};
 use super::join::Joiner;
 use super::membership::OwnMembership;
-use super::persistence::RecordStore;
+use super::persistence::{RecordStore, StoredState};
 use super::replica::RecordReplica;
 use super::server::RecordServer;
 use super::state::{MeshChange, MeshConfig, State};
 use crate::gateway::GatewayState;
 use crate::log::names::Names;
-use crate::log::{CurrencyDriver, Log, StoredLog};
+use crate::log::{CurrencyDriver, Log};
 use crate::transport::{Service, Transport};
 
 impl Mesh {
     /// Loads the stored records and starts the transport. Joining continues in the background.
     pub async fn start(platform: &Platform, config: MeshConfig) -> Result<Self, MeshError> {
         let credentials = &config.credentials;
-        let (storage, records) = Storage::load(&*platform.disk, &credentials.operator).await?;
-        let stored_log = StoredLog::load(&*platform.disk, credentials.operator).await?;
-        let mut state = State::new(&config, &records, platform.fork_rng());
+        let stored = StoredState::load(&*platform.disk, credentials.operator).await?;
+        let mut state = State::new(&config, stored.create_record_set(), platform.fork_rng());
+        let StoredState {
+            storage,
+            records,
+            log: stored_log,
+        } = stored;
         // A segment whose sync failed before a kill is readable, but no later sync makes it durable.
         // So this box confirms no loaded record before it has written it again.
-        state.unsaved_ids = (state.records.iter_revocations())
+        state.unsaved_ids = (state.records.iter_topic(Topic::Revocation))
             .map(|record| record.id)
             .collect();
         state.save_deadline = (!state.unsaved_ids.is_empty()).then(Instant::now);

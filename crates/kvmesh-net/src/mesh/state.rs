@@ -16,8 +16,8 @@ use kvmesh_log::sync::Offer;
 use kvmesh_platform::rate_limiter::RateLimiter;
 use kvmesh_platform::timing::{add_jitter, advance_deadline};
 use kvmesh_records::{
-    Admission, Content, Credentials, InsertError, MemberRecord, MeshError, OwnRecords, Record,
-    RecordId, RecordKey, RecordSet, SetKind, Topic, Urgency,
+    Admission, Closure, Content, Credentials, InsertError, MemberRecord, MeshError, OwnRecords,
+    Record, RecordId, RecordKey, RecordSet, SetKind, Topic, Urgency,
 };
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -74,7 +74,7 @@ pub struct State {
     pub has_lossy_join_path: bool,
     pub rng: StdRng,
     pub unsaved_ids: BTreeSet<RecordId>,
-    /// Templates and names of earlier releases that the log has yet to write to flash.
+    /// Closures, templates and names of earlier releases that the log has yet to write to flash.
     pub unimported_records: BTreeMap<RecordId, Arc<Record>>,
     pub save_deadline: Option<Instant>,
     /// If the records shrink below this size, the files are compacted at once.
@@ -104,9 +104,8 @@ pub struct State {
 }
 
 impl State {
-    pub fn new(config: &MeshConfig, stored_records: &[Arc<Record>], mut rng: StdRng) -> Self {
+    pub fn new(config: &MeshConfig, records: RecordSet, mut rng: StdRng) -> Self {
         let credentials = config.credentials.clone();
-        let records = RecordSet::from_stored(credentials.operator, stored_records);
         let local_id = credentials.key_pair.public_key();
         let is_join_pending =
             !config.join_addresses.is_empty() && records.members().keys().all(|id| *id == local_id);
@@ -220,12 +219,16 @@ impl State {
                 self.deferred_records.push_back(record);
             }
         }
+        self.restore_admitted_certificate();
+        ids
+    }
+
+    fn restore_admitted_certificate(&mut self) {
         if let Some(body) = self.own_records.restore_admitted_certificate(&self.records)
             && let Err(error) = self.publish(Topic::Membership, 0, body, Urgency::Normal, false)
         {
             tracing::warn!(%error, "cannot publish the former certificate of this box");
         }
-        ids
     }
 
     fn defer_record(&mut self, record: Arc<Record>) {
@@ -267,20 +270,7 @@ impl State {
             _ => Duration::ZERO,
         };
         advance_deadline(&mut self.save_deadline, now + save_delay);
-        for removed in &removed_records {
-            self.unsaved_ids.remove(&removed.id);
-            match &removed.content {
-                _ if removed.header.key == record.header.key => {}
-                Content::Membership(member) => self.remove_peer(member.id),
-                Content::Member(removed) => {
-                    self.notify_subscribers(MeshChange::Record(MemberRecord {
-                        body: Bytes::new(),
-                        ..*removed
-                    }));
-                }
-                _ => {}
-            }
-        }
+        self.handle_removals(&removed_records, Some(record.header.key));
         if let Some(urgency) = (self.broadcast).register_record(record, &removed_records) {
             self.schedule_push(record, urgency, source, !removed_records.is_empty());
         }
@@ -300,25 +290,61 @@ impl State {
             }
             Content::Member(record) => self.notify_subscribers(MeshChange::Record(record.clone())),
             Content::Obsolete => {}
-            Content::Revocation(_) | Content::InvitationClosure(_) => {
-                let mut expels_box = record.header.key.topic == Topic::Revocation
-                    || (removed_records.iter())
-                        .any(|removed| removed.header.key.topic == Topic::Membership);
-                for (peer, invitation) in self.unlisted_peers.clone() {
-                    if !self.records.is_admitted(&peer, &invitation) {
-                        self.remove_peer(peer);
-                        expels_box = true;
-                    }
-                }
-                self.link_table.record_revocation(&mut self.rng);
-                self.reconcile(if expels_box {
-                    Message::NewRevocation
-                } else {
-                    Message::NewClosure
-                });
-            }
+            Content::Revocation(_) => self.handle_exclusion(true),
         }
         Ok(())
+    }
+
+    /// Skips those of `closures` that are in effect already.
+    pub fn apply_closures(&mut self, closures: &[Closure]) {
+        for closure in closures {
+            if let Some(removed_records) = self.records.insert_closure(closure) {
+                self.sync.update_digests(&self.records, Instant::now());
+                self.handle_removals(&removed_records, None);
+                self.handle_exclusion(!removed_records.is_empty());
+                self.restore_admitted_certificate();
+                if !removed_records.is_empty() {
+                    self.schedule_save();
+                }
+            }
+        }
+    }
+
+    /// `replaced_key` is that of the record whose insertion has removed `removed_records`.
+    fn handle_removals(
+        &mut self,
+        removed_records: &[Arc<Record>],
+        replaced_key: Option<RecordKey>,
+    ) {
+        for removed in removed_records {
+            self.unsaved_ids.remove(&removed.id);
+            match &removed.content {
+                _ if Some(removed.header.key) == replaced_key => {}
+                Content::Membership(member) => self.remove_peer(member.id),
+                Content::Member(removed) => {
+                    self.notify_subscribers(MeshChange::Record(MemberRecord {
+                        body: Bytes::new(),
+                        ..*removed
+                    }));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Follows a revocation or a closure. One that expels a box has a deadline.
+    fn handle_exclusion(&mut self, mut expels_box: bool) {
+        for (peer, invitation) in self.unlisted_peers.clone() {
+            if !self.records.is_admitted(&peer, &invitation) {
+                self.remove_peer(peer);
+                expels_box = true;
+            }
+        }
+        self.link_table.record_revocation(&mut self.rng);
+        self.reconcile(match expels_box {
+            true => Message::NewRevocation,
+            false => Message::NewClosure,
+        });
     }
 
     /// `is_update` means that `record` has replaced one.
@@ -461,7 +487,7 @@ impl State {
             is_joining: self.is_joining,
             is_catching_up: self.is_catching_up(),
             is_pulling_revocations: self.sync.is_pulling(SetKind::Revocations)
-                || self.sync.is_pulling(SetKind::Closures),
+                || self.sync.is_pulling(SetKind::Roster),
             has_synced: self.has_synced,
             rng: &mut self.rng,
         };

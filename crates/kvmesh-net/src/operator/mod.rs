@@ -4,6 +4,7 @@
 mod protocol;
 mod reconfiguration;
 mod requests;
+mod roster;
 mod zones;
 
 use std::collections::BTreeMap;
@@ -33,7 +34,7 @@ pub use zones::{
     identify_gateways, list_other_zones,
 };
 
-/// The operator's key. It dereferences to the signer of invitations, revocations and closures.
+/// The operator's key. It dereferences to the signer of invitations and revocations.
 #[derive(Clone)]
 pub struct Operator {
     signer: kvmesh_records::Operator,
@@ -87,7 +88,10 @@ impl Operator {
         base: Option<EditBase>,
     ) -> Result<Confirmation, ChangeError> {
         let request = Request::Submit {
-            change: change.into(),
+            change: match change.has_closure() {
+                true => (&self.exclude_from_quorum(target, change).await?).into(),
+                false => change.into(),
+            },
             base,
         };
         target

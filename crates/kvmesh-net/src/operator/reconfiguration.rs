@@ -8,21 +8,35 @@ use kvmesh_log::quorum::{
     ActiveSets, Candidate, Goal, MAX_SET_SIZE, MIN_COPY_COUNT, Membership, QuorumTracker,
     select_members,
 };
+use kvmesh_log::roster::plan_review;
 use kvmesh_log::{Change, Entry, EntryBody, EntryId, Key, SetPhase, Value, ZoneId};
 use kvmesh_records::MeshView;
 
 use super::Operator;
 use super::protocol::{ChangeError, ChangeTarget, Request};
-use super::requests::{fetch_snapshot, probe_boxes, restore_change};
+use super::requests::{Snapshot, fetch_snapshot, probe_boxes, restore_change};
 
 /// Of one [`Request::Probe`].
 pub const MAX_PROBED_BOX_COUNT: usize = 128;
 
 impl Operator {
-    /// Names the set that [`select_members`] selects, unless that is in effect. Call after a read
-    /// or a confirmed change: the new members become voters with the log of `target`.
+    /// Names the set that [`select_members`] selects, unless that is in effect, and then reviews the
+    /// closures of old releases. Call after a read or a confirmed change: the new members become
+    /// voters with the log of `target`.
     pub async fn update_quorum(&self, target: &impl ChangeTarget) -> Result<(), ChangeError> {
         let snapshot = fetch_snapshot(target).await?;
+        self.update_set(target, &snapshot).await?;
+        if !plan_review(&snapshot.members_view).is_empty() {
+            self.review_roster(target).await?;
+        }
+        Ok(())
+    }
+
+    async fn update_set(
+        &self,
+        target: &impl ChangeTarget,
+        snapshot: &Snapshot,
+    ) -> Result<(), ChangeError> {
         let (view, active) = (&snapshot.members_view, snapshot.get_active_sets());
         let zone = snapshot.zone;
         let settled_members = active.get_settled_set().map(|set| &set.members);

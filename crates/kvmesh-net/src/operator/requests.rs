@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::quorum::ActiveSets;
+use kvmesh_log::roster::list_closures;
 use kvmesh_log::{BlobRef, Change, Entry, Register, ZoneId};
 use kvmesh_records::MeshView;
 
@@ -43,14 +44,17 @@ pub async fn fetch_snapshot(target: &impl ChangeTarget) -> Result<Snapshot, Chan
     };
     // The records of an imported entry are verified when its text is decoded.
     let entries = entries.iter().map(|entry| Entry::load(&operator, entry));
+    let register: Register = entries
+        .collect::<Result<_, _>>()
+        .map_err(ChangeError::create_failure)?;
+    let mut members_view =
+        MeshView::decode(operator, &members_view).map_err(ChangeError::create_failure)?;
+    members_view.merge_closures(&list_closures(&register));
     Ok(Snapshot {
         zone,
         join_addresses,
-        members_view: MeshView::decode(operator, &members_view)
-            .map_err(ChangeError::create_failure)?,
-        register: entries
-            .collect::<Result<_, _>>()
-            .map_err(ChangeError::create_failure)?,
+        members_view,
+        register,
         missing_blobs,
     })
 }

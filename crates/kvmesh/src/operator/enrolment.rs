@@ -8,7 +8,7 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use kvmesh_core::identity::{KeyPair, PublicKey};
 use kvmesh_net::log::names::{FormerName, StoredNames};
-use kvmesh_net::mesh::{Credentials, MeshView, SEED_MEMBERS_PATH};
+use kvmesh_net::mesh::{Credentials, SEED_MEMBERS_PATH, load_view};
 use kvmesh_platform::os::{OsDisk, open_disk};
 use kvmesh_platform::{Disk, commit_file, read_optional_file};
 use serde_json::json;
@@ -73,7 +73,7 @@ pub async fn join_mesh(options: JoinOptions, output: Output) -> anyhow::Result<(
     };
     if let Some(credentials) = &earlier_credentials {
         ensure!(
-            !MeshView::load(&disk, credentials)
+            !load_view(&disk, credentials)
                 .await?
                 .is_invitation_closed(&file.invitation.id()),
             "{} is closed, so nothing was changed; ask the operator for a new invitation",
@@ -207,7 +207,7 @@ async fn enrol_box(
             STATE_DIRECTORY,
         ];
         // Stored records are valid only under their own operator's key.
-        let members = MeshView::load(disk, &credentials).await?.get_members();
+        let members = load_view(disk, &credentials).await?.get_members();
         let has_other_zone = (members.iter()).any(|member| member.zone != credentials.zone());
         if has_other_zone {
             names.push(RECORDS_DIRECTORY);

@@ -8,6 +8,7 @@ use anyhow::{bail, ensure};
 use clap::Args;
 use kvmesh_core::identity::PublicKey;
 use kvmesh_log::ZoneId;
+use kvmesh_log::quorum::{ActiveSets, compute_read_size};
 use kvmesh_net::mesh::{Invitation, Member, MeshView};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -15,6 +16,7 @@ use serde_json::json;
 use super::journal::{Journal, warn_if_unsaved};
 use super::kept_names::LeavingNames;
 use super::membership::{find_member, matches_id_prefix, warn_of_duplicate_labels};
+use super::requests::fetch_snapshot;
 use super::session::{ChangeOptions, OperatorSession};
 use super::site::{Site, ZoneOption, select_reachable_zones};
 use super::zone::register_invitation;
@@ -304,8 +306,18 @@ fn close_invitation(
     output: Output,
 ) -> anyhow::Result<()> {
     let zone = Some(find_invitation_zone(file_or_id, options)?);
-    let session =
-        OperatorSession::open_in_zone(&options.change_options, true, zone, avoided_gateway_ids)?;
+    let is_selective = options.keep.is_some();
+    let mut session = OperatorSession::open_in_zone(
+        &options.change_options,
+        !is_selective,
+        zone,
+        avoided_gateway_ids,
+    )?;
+    if is_selective {
+        // The boxes to expel may block the quorum, so the required read follows their selection.
+        session.try_read_quorum(&[]);
+        session.adopt_snapshot(fetch_snapshot(&session.client)?)?;
+    }
     let view = &session.members_view;
     let id = find_invitation(file_or_id, &session, options.allow_unlisted)?;
     let mut members = view.get_members().to_vec();
@@ -364,26 +376,39 @@ fn close_invitation(
          wait until `kvmesh members` lists the box, or pass --allow-empty if no box needs this invitation"
     );
     let expelled_members = members.iter().filter(|member| !is_kept(member));
-    let expelled_ids = expelled_members.map(|member| member.id);
-    let mut names = LeavingNames::list(&session, expelled_ids, options.remove_names);
+    let expelled_ids = Vec::from_iter(expelled_members.map(|member| member.id));
+    let mut names = LeavingNames::list(&session, expelled_ids.clone(), options.remove_names);
     confirmation.require_answer(&format!(
         "Admit these boxes ({box_count}) and no others, permanently?"
     ))?;
     // Another closure may exclude boxes that the question listed as staying.
     ensure!(
         view.is_invitation_closed(&id)
-            || !session
-                .read_snapshot()?
-                .members_view
-                .is_invitation_closed(&id),
+            || !read_without_boxes(&session, &expelled_ids)?.is_invitation_closed(&id),
         "nothing was changed: another command has closed the invitation {id:?}; check `kvmesh members`"
     );
     let closure = session.operator.sign_selective_closure(view, id, is_kept)?;
-    names.submit_change(&session, closure.into())?;
+    names.submit_change(&session, closure)?;
     let mut result = json!({"invitation": id, "admitted_box_count": box_count});
     names.extend_result(&mut result);
     output.print_result(
         result,
         &format!("Closed the invitation {id:?}. Boxes admitted: {box_count}."),
     )
+}
+
+/// Reads the quorum without `expelled_ids`. If the other members are too few, the closure replaces
+/// the set, and the read is optional.
+fn read_without_boxes(
+    session: &OperatorSession,
+    expelled_ids: &[PublicKey],
+) -> anyhow::Result<MeshView> {
+    let active = ActiveSets::from_register(&session.register, session.zone);
+    let mut excluded_ids = Vec::from_iter(active.collect_members());
+    excluded_ids.retain(|id| expelled_ids.contains(id));
+    match active.has_quorum(compute_read_size, |id| !excluded_ids.contains(id)) {
+        true => session.read_quorum(&excluded_ids)?,
+        false => session.try_read_quorum(&excluded_ids),
+    }
+    Ok(fetch_snapshot(&session.client)?.members_view)
 }

@@ -186,7 +186,8 @@ impl Journal {
         self.update_file(MEMBERS_EXTENSION, update)
     }
 
-    /// Returns the records of the revocations and closures that this computer knows to be in effect.
+    /// Returns the records of the revocations that this computer knows to be in effect, and of the
+    /// closures that a release up to 0.7.0 has seen.
     pub fn load_revocations(&self) -> anyhow::Result<Vec<u8>> {
         let changes: Vec<String> = self.load_file(REVOCATIONS_EXTENSION)?.unwrap_or_default();
         Ok(changes.iter().flat_map(hex::decode).flatten().collect())

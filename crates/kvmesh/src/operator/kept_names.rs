@@ -42,7 +42,7 @@ impl LeavingNames {
         session: &OperatorSession,
         mut change: Change,
     ) -> anyhow::Result<()> {
-        let records = change.records.clone();
+        let exclusion_part = change.clone();
         let (register, members) = (&session.register, session.members_view.get_members());
         for &author in &self.authors {
             let stored_lists = register.list_heads(&Key::KeptNames(author));
@@ -65,7 +65,7 @@ impl LeavingNames {
             .sign_exclusion(register, session.zone, &self.authors)?;
         change.entries.extend(exclusion.entries);
         session.submit_change(change, None)?;
-        self.close_lists(session, records).map_err(|error| {
+        self.close_lists(session, exclusion_part).map_err(|error| {
             ChangeError::Unconfirmed(format!(
                 "the box has left the mesh, but its list of named templates is still open: {error:#}"
             ))
@@ -73,9 +73,9 @@ impl LeavingNames {
         })
     }
 
-    /// Also closes the lists of interrupted commands. With the `records` of the revocation, the
-    /// change needs no response from the revoked members of the quorum.
-    fn close_lists(&mut self, session: &OperatorSession, records: Vec<u8>) -> anyhow::Result<()> {
+    /// Also closes the lists of interrupted commands. As part of `change`, which revokes or
+    /// expels the authors, they need no response from the revoked members of the quorum.
+    fn close_lists(&mut self, session: &OperatorSession, mut change: Change) -> anyhow::Result<()> {
         let list_open_authors = || -> anyhow::Result<(Vec<NodeId>, Register)> {
             let snapshot = fetch_snapshot(&session.client)?;
             let members = snapshot.members_view.get_members();
@@ -92,10 +92,6 @@ impl LeavingNames {
         // The read may have preceded the confirmation of another computer's revocation.
         authors.retain(|author| open_authors.contains(author));
         self.update_names(session, &register);
-        let mut change = Change {
-            records,
-            ..Change::default()
-        };
         for author in authors {
             let ids = list_names(session, &register, author).into_iter();
             let value = Value::Entries(ids.map(|(id, _)| id).collect());

@@ -1,7 +1,8 @@
 //! Makes changes without prompts or a replica, for programs such as the lab.
 
 use futures::executor::block_on;
-use kvmesh_net::mesh::{Operator, SignedChange};
+use kvmesh_log::Change;
+use kvmesh_net::mesh::Operator;
 use kvmesh_net::operator::NewZone;
 use tokio::task::spawn_blocking;
 
@@ -36,13 +37,9 @@ pub async fn publish_client_profile(
 
 /// Submits `change` through the box at `url`. Resolves when it is confirmed, and the quorum set is
 /// up to date.
-pub async fn apply_change(
-    url: &str,
-    operator: &Operator,
-    change: SignedChange,
-) -> anyhow::Result<()> {
+pub async fn apply_change(url: &str, operator: &Operator, change: Change) -> anyhow::Result<()> {
     let (client, operator) = (Client::new(url, None), operator.clone());
-    let submit_change = move || block_on(operator.submit_change(&client, &change.into(), None));
+    let submit_change = move || block_on(operator.submit_change(&client, &change, None));
     let confirmation = spawn_blocking(submit_change).await??;
     confirmation
         .quorum_error

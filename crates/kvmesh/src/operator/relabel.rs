@@ -5,7 +5,7 @@ use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use kvmesh_net::mesh::{Credentials, MeshView};
+use kvmesh_net::mesh::{Credentials, load_view};
 use kvmesh_platform::os::OsDisk;
 use serde_json::json;
 
@@ -49,7 +49,7 @@ pub async fn relabel_box(options: RelabelOptions, output: Output) -> anyhow::Res
         invitation.zone == credentials.zone(),
         "nothing was changed: {path} is for another zone; `kvmesh join --replace` moves this box there"
     );
-    let view = MeshView::load(&disk, &credentials).await?;
+    let view = load_view(&disk, &credentials).await?;
     ensure!(
         view.is_admitted(&id, &invitation.id()),
         "nothing was changed: {path} was closed without this box, or the box is revoked; ask the operator for a new invitation"

@@ -9,10 +9,14 @@ use bytes::Bytes;
 use clap::Args;
 use futures::executor::block_on;
 use kvmesh_core::identity::PublicKey;
+use kvmesh_log::legacy::import_closures;
+use kvmesh_log::roster::list_closures;
 use kvmesh_log::templates::EditBase;
 use kvmesh_log::{BlobRef, Change, Key, Register, ZoneId};
 use kvmesh_net::log::QUORUM_TIMEOUT;
-use kvmesh_net::mesh::{KnownMembers, MeshError, MeshView, Operator, REPLICA_COUNT, SignedChange};
+use kvmesh_net::mesh::{
+    KnownMembers, MeshError, MeshView, Operator, REPLICA_COUNT, Record, SignedChange,
+};
 use kvmesh_net::operator::{ChangeError, Snapshot, read_quorum, restore_change};
 use kvmesh_net::transport::PROTOCOL_VERSION;
 
@@ -65,6 +69,8 @@ pub struct OperatorSession {
     known_members: KnownMembers,
     /// The records that the box lacks. They precede each change, so that no revoked box receives or confirms it.
     missing_revocations: Vec<u8>,
+    /// Those that a release up to 0.7.0 has saved on this computer.
+    old_closures: Change,
     options: ChangeOptions,
     /// Whether it only repeats the change of another zone's session, which shows the progress.
     is_silent: bool,
@@ -117,6 +123,7 @@ impl OperatorSession {
             register: snapshot.register,
             known_members: KnownMembers::default(),
             missing_revocations: Vec::new(),
+            old_closures: Change::default(),
             options: options.clone(),
             is_silent: false,
         };
@@ -142,9 +149,14 @@ impl OperatorSession {
 
     /// Replaces [`Self::members_view`] and [`Self::register`].
     pub fn adopt_snapshot(&mut self, snapshot: Snapshot) -> anyhow::Result<()> {
+        let known_revocations = self.journal.load_revocations()?;
+        let operator = self.operator.public_key();
+        let records = Vec::from_iter(Record::verify_all(&operator, &known_revocations).flatten());
+        self.old_closures = import_closures(&operator, &records);
         self.register = self.merge_replica(snapshot.register)?;
         self.members_view = snapshot.members_view;
-        let known_revocations = self.journal.load_revocations()?;
+        self.members_view
+            .merge_closures(&list_closures(&self.register));
         self.missing_revocations = self.members_view.merge_records(&known_revocations);
         Ok(())
     }
@@ -295,7 +307,11 @@ impl OperatorSession {
         let earlier_entries =
             prepare_submission().map_err(|error| ChangeError::Refused(format!("{error:#}")))?;
         // The change can take effect even if this command is interrupted.
-        warn_if_unsaved(self.replica.save_change(&change));
+        let mut saved_part = change.clone();
+        saved_part
+            .entries
+            .retain(|entry| !is_roster_key(&entry.body().key));
+        warn_if_unsaved(self.replica.save_change(&saved_part));
         let result = self.wait_for_quorum(SAVE_MESSAGE, || {
             block_on(self.operator.submit_change(&self.client, &change, base))
         });
@@ -310,21 +326,18 @@ impl OperatorSession {
                 );
             }
             Err(ChangeError::Failed(_)) => {}
-            _ => warn_if_unsaved(self.update_replica()),
+            // A closure is saved only once a quorum has synchronized with its box, which may have lacked members.
+            Err(_) => warn_if_unsaved(self.copy_entries(|key| !is_roster_key(key))),
+            Ok(_) => warn_if_unsaved(self.update_replica()),
         }
         if let Some(error) = result?.quorum_error {
             eprintln!(
                 "warning: the change is confirmed, but the quorum's members were not updated: {error}"
             );
         }
-        // A closure is saved only now, when a quorum has synchronized with its box.
-        let mut revocations = self.members_view.list_revocation_records();
-        revocations.extend((!change.records.is_empty()).then(|| SignedChange {
-            encoded: change.records.into(),
-        }));
-        revocations.retain(|change| change.has_revocation(&self.operator.public_key()));
-        if !revocations.is_empty() {
-            warn_if_unsaved(self.journal.save_revocations(&revocations));
+        if !change.records.is_empty() {
+            let encoded = change.records.into();
+            warn_if_unsaved(self.journal.save_revocations([&SignedChange { encoded }]));
         }
         self.record_success();
         let member_count = self.members_view.get_members().len();
@@ -355,7 +368,7 @@ impl OperatorSession {
         warn_if_unsaved(remove_other_sets());
     }
 
-    /// Hands the box the revocations and then the entries that only this computer has.
+    /// Hands the box the revocations, the closures and then the other entries that only this computer has.
     pub fn restore_replica(&self) -> anyhow::Result<()> {
         let mut changes = Vec::new();
         if !self.missing_revocations.is_empty() {
@@ -364,20 +377,38 @@ impl OperatorSession {
                 ..Change::default()
             });
         }
-        changes.extend(self.list_missing_changes(&fetch_snapshot(&self.client)?, |_| true)?);
+        let snapshot = fetch_snapshot(&self.client)?;
+        if !self
+            .old_closures
+            .entries
+            .iter()
+            .all(|entry| snapshot.register.contains(&entry.id()))
+        {
+            changes.push(self.old_closures.clone());
+        }
+        changes.extend(self.list_missing_changes(&snapshot, is_roster_key)?);
+        changes.extend(self.list_missing_changes(&snapshot, |key| !is_roster_key(key))?);
         self.restore_changes(&changes)
     }
 
     /// Copies the operator's entries and texts from the box.
     pub fn update_replica(&self) -> anyhow::Result<()> {
+        self.copy_entries(|_| true)
+    }
+
+    fn copy_entries(&self, is_selected: fn(&Key) -> bool) -> anyhow::Result<()> {
         let register = fetch_snapshot(&self.client)?.register;
+        let entries = register
+            .iter()
+            .filter(|entry| is_selected(&entry.body().key));
+        let register = entries.cloned().collect();
         self.replica
             .merge_register(&register, |blob| fetch_blob(&self.client, blob))
     }
 
     fn merge_replica(&self, mut register: Register) -> anyhow::Result<Register> {
         let replica = self.replica.load_register()?;
-        let entries = replica.iter().cloned();
+        let entries = replica.iter().chain(&self.old_closures.entries).cloned();
         register.extend(
             entries.filter(|entry| !(self.options.accept_members && is_set_key(&entry.body().key))),
         );
@@ -415,6 +446,10 @@ impl OperatorSession {
         }
         Ok(())
     }
+}
+
+fn is_roster_key(key: &Key) -> bool {
+    matches!(key, Key::Roster(_))
 }
 
 fn is_set_key(key: &Key) -> bool {

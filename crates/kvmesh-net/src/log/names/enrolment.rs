@@ -10,6 +10,7 @@ use kvmesh_log::legacy::names::{encode_body, hash_naming};
 use kvmesh_log::names::{
     NameCommand, NamedTemplate, has_tagged_entry, is_name_removed, list_author_namings,
 };
+use kvmesh_log::roster::list_closures;
 use kvmesh_log::{BlobRef, NameHash, Register};
 use kvmesh_platform::{Disk, read_optional_file};
 use kvmesh_records::{Credentials, RecordSet, Storage, format_segment_path};
@@ -72,7 +73,8 @@ impl StoredNames {
             }
         }
 
-        let members = RecordSet::from_stored(operator, &records).get_member_list();
+        let closures = list_closures(&register);
+        let members = RecordSet::from_stored(operator, &closures, &records).get_member_list();
         // A box that was killed early may not have saved its own membership.
         let member_ids: BTreeSet<_> = members
             .iter()

@@ -7,7 +7,7 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_log::quorum::{ActiveSets, Goal, MAX_SET_SIZE, MIN_COPY_COUNT, NoQuorum, QuorumSet};
 use kvmesh_log::templates::EditBase;
 use kvmesh_log::{Change, EntryId, SetPhase};
-use kvmesh_records::{InsertError, Record, RecordKey, SetKind};
+use kvmesh_records::{InsertError, Record, RecordId, SetKind, Topic};
 use tokio::time::{Instant, timeout};
 
 use crate::log::{PeerState, QUORUM_TIMEOUT, QuorumOptions};
@@ -48,7 +48,7 @@ impl ChangeTarget for Mesh {
                 let change = change
                     .verify(&operator)
                     .map_err(ChangeError::create_refusal)?;
-                self.insert_operator_records(&change.records)?;
+                self.insert_revocations(&change.records)?;
                 self.append_entries(&change).await?;
             }
             Request::Submit { change, base } => {
@@ -87,7 +87,7 @@ impl Mesh {
         self.read_for_command(QUORUM_TIMEOUT, &[]).await
     }
 
-    /// Confirms revocations and closures. Unlike [`crate::operator::Operator::submit_change`], it
+    /// Confirms revocations. Unlike [`crate::operator::Operator::submit_change`], it
     /// leaves the quorum set as it is.
     pub async fn submit_change(&self, records: &[u8]) -> Result<(), ChangeError> {
         let change = Change {
@@ -204,25 +204,26 @@ impl Mesh {
         (self
             .inner
             .comparer
-            .sync_with_peer(peer, SetKind::Closures, RetryPolicy::QUORUM))
+            .sync_with_peer(peer, SetKind::Roster, RetryPolicy::QUORUM))
         .await
     }
 
-    /// Resolves once this box and `peer` both have the revocations and closures of either.
+    /// Resolves once this box and `peer` both have the revocations of either.
     async fn sync_revocations(&self, peer: NodeId) -> Option<()> {
         self.read_revocations(peer).await?;
-        let keys: Vec<_> = {
+        let ids: Vec<_> = {
             let state = self.lock_state();
             if peer == self.local_id() || state.reconciler.has_acknowledged(&peer) {
                 return Some(());
             }
-            let records = state.records.iter_revocations();
-            records.map(|record| record.header.key).collect()
+            let records = state.records.iter_topic(Topic::Revocation);
+            records.map(|record| record.id).collect()
         };
-        self.wait_until_saved(peer, &keys).await
+        self.wait_until_saved(peer, &ids).await
     }
 
-    async fn confirm_change(
+    /// Confirms `change`, unless `base` is outdated. It leaves the quorum set as it is.
+    pub async fn confirm_change(
         &self,
         change: &Change,
         base: Option<EditBase>,
@@ -238,9 +239,9 @@ impl Mesh {
         }
         let mut expelled_ids = log.get_active_sets().collect_members();
         expelled_ids.retain(|id| self.get_member(id).is_some());
-        let records = &self.insert_operator_records(&change.records)?;
-        expelled_ids.retain(|id| self.get_member(id).is_none());
+        let records = &self.insert_revocations(&change.records)?;
         self.append_entries(change).await?;
+        expelled_ids.retain(|id| self.get_member(id).is_none());
         let required_blobs = log.read(|register| register.list_required_blobs());
         let mut blobs = change.entries.iter().filter_map(|entry| entry.blob());
         if blobs.any(|blob| required_blobs.contains(&blob) && !log.has_blob(&blob)) {
@@ -275,14 +276,14 @@ impl Mesh {
         result.map(drop).map_err(create_error)
     }
 
-    fn insert_operator_records(&self, encoded: &[u8]) -> Result<Vec<RecordKey>, ChangeError> {
+    fn insert_revocations(&self, encoded: &[u8]) -> Result<Vec<RecordId>, ChangeError> {
         let records: Result<Vec<_>, _> =
             Record::verify_all(&self.operator_key(), encoded).collect();
         let records = records.map_err(ChangeError::create_refusal)?;
         let mut topics = records.iter().map(|record| record.header.key.topic);
-        if !topics.all(|topic| topic.is_operator_topic()) {
+        if !topics.all(|topic| topic == Topic::Revocation) {
             return Err(ChangeError::create_refusal(
-                "a change must consist of operator records",
+                "the records of a change must be revocations",
             ));
         }
         for record in &records {
@@ -291,7 +292,7 @@ impl Mesh {
                 Err(error) => return Err(ChangeError::create_failure(error)),
             }
         }
-        Ok(records.iter().map(|record| record.header.key).collect())
+        Ok(records.iter().map(|record| record.id).collect())
     }
 
     async fn append_entries(&self, change: &Change) -> Result<(), ChangeError> {
