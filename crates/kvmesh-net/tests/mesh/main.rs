@@ -23,6 +23,7 @@ mod reconnection;
 mod renumbering;
 mod requests;
 mod revocation_priority;
+mod roster;
 mod scale;
 mod sparse_groups;
 mod template_import;
