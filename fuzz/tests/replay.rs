@@ -58,7 +58,6 @@ fn mesh_scenario_exposes_every_protocol_and_state_file() {
         "CompareResponse",
         "ListResponse",
         "MembershipBody",
-        "InvitationClosure",
         "EntryBody",
         "TextBlob",
         "Certificate",

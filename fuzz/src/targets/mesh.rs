@@ -130,12 +130,15 @@ async fn run_scenario(network: &SimNetwork, mutator: &SharedMutator) {
     });
     for change in [
         closure,
-        operator.sign_revocation(boxes[3].mesh.local_id()).ok(),
+        operator
+            .sign_revocation(boxes[3].mesh.local_id())
+            .ok()
+            .map(Into::into),
     ]
     .into_iter()
     .flatten()
     {
-        let _ = mesh.submit_change(&change.encoded).await;
+        let _ = mesh.confirm_change(&change, None).await;
     }
     // Includes one round of maintenance.
     sleep_seconds(1900).await;

@@ -45,7 +45,7 @@ pub struct Change {
     pub node: usize,
     pub signing_time: Instant,
     pub confirmation_time: Option<Instant>,
-    /// The signed record of a revocation or a closure. Empty for a template.
+    /// The signed record of a revocation, or else empty.
     pub record: Bytes,
     pub entries: Vec<Arc<Entry>>,
     blobs: Vec<Bytes>,
@@ -167,7 +167,7 @@ impl ChangeLog {
             let later_sets = cluster.run_on_node(node, submit).await?;
             let sets = [snapshot.get_active_sets().sets, later_sets].concat();
             let change = self.changes.borrow()[index].clone();
-            self.check_replicas(cluster, index, &change, zone_node, &sets, findings);
+            self.check_replicas(cluster, &change, zone_node, &sets, findings);
             // Without a set, the command reports the change as confirmed only after it has named one.
             let confirm = || {
                 self.changes.borrow_mut()[index]
@@ -184,7 +184,7 @@ impl ChangeLog {
                     ..change
                 };
                 for zone_node in settings.list_join_nodes() {
-                    self.check_replicas(cluster, index, &site_part, zone_node, &[], findings);
+                    self.check_replicas(cluster, &site_part, zone_node, &[], findings);
                 }
             }
             if !sets.is_empty() || self.changes.borrow()[index].entries.is_empty() {
@@ -348,26 +348,20 @@ impl ChangeLog {
     fn check_replicas(
         &self,
         cluster: &SimulatedCluster,
-        index: usize,
         change: &Change,
         zone_node: usize,
         sets: &[QuorumSet],
         findings: &Findings,
     ) {
-        let changes = self.changes.borrow();
         let has_change = |node: &usize| {
             let files = cluster
                 .network()
                 .get_disk(*node)
                 .list_durable_files("records/");
             let is_saved = |part: &[u8]| files.iter().any(|file| contains_bytes(file, part));
-            // A later closure may have replaced the record on a disk.
-            let mut replacements = changes[index..]
-                .iter()
-                .filter(|other| other.subject == change.subject);
             change.entries.iter().all(|entry| is_saved(entry.encoded()))
                 && change.blobs.iter().all(|blob| is_saved(blob))
-                && (change.record.is_empty() || replacements.any(|other| is_saved(&other.record)))
+                && (change.record.is_empty() || is_saved(&change.record))
         };
         let holder_ids: Vec<_> = (cluster.settings().get_zone_nodes(zone_node))
             .filter(has_change)
@@ -440,7 +434,10 @@ impl ChangeLog {
                         && mesh.log().read(|register| change.is_in_register(register))
                 }
                 Subject::InvitationClosure => {
-                    has_member_record(mesh, &change.record) == zone_nodes.contains(&last_node)
+                    let invitation = settings.create_open_invitation().id();
+                    let is_expected = zone_nodes.contains(&last_node);
+                    mesh.log().read(|register| change.is_in_register(register)) == is_expected
+                        && mesh.is_invitation_closed(&invitation) == is_expected
                 }
             };
             findings.check("surviving_change", is_present, || {

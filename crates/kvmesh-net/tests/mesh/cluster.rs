@@ -189,7 +189,7 @@ impl Cluster {
             .operator
             .sign_invitation_closure(&view, self.invitation.id())
             .unwrap();
-        self.meshes[0].submit_change(&change.encoded).await.unwrap();
+        self.meshes[0].confirm_change(&change, None).await.unwrap();
     }
 }
 

@@ -345,7 +345,7 @@ fn open_invitation_enrols_a_bounded_number_and_a_closure_expels_them() {
         let (operator, mesh) = (&cluster.operator, &cluster.meshes[0]);
         let view = operator.read_members(mesh).await.unwrap();
         let change = operator.sign_selective_closure(&view, invitation.id(), |_| false);
-        mesh.submit_change(&change.unwrap().encoded).await.unwrap();
+        mesh.confirm_change(&change.unwrap(), None).await.unwrap();
         cluster
             .wait_until(0..BOX_COUNT, 60, |mesh| {
                 mesh.get_members().len() == BOX_COUNT + 1

@@ -26,16 +26,24 @@ fn confirmed_expulsion_survives_an_earlier_unconfirmed_closure() {
                 let change =
                     (cluster.operator)
                         .sign_selective_closure(&view, invitation, |member| member.id != id);
-                change.unwrap().encoded
+                change.unwrap()
             });
             (0..8).for_each(|index| cluster.network.kill_node(index));
-            assert!(cluster.meshes[8].submit_change(&first).await.is_err());
+            assert!(
+                cluster.meshes[8]
+                    .confirm_change(&first, None)
+                    .await
+                    .is_err()
+            );
             cluster.network.kill_node(8);
             for index in 0..8 {
                 cluster.start_box(index).await;
             }
             sleep_seconds(120).await;
-            cluster.meshes[0].submit_change(&second).await.unwrap();
+            cluster.meshes[0]
+                .confirm_change(&second, None)
+                .await
+                .unwrap();
             sleep_seconds(120).await;
             cluster.start_box(8).await;
             sleep_seconds(7200).await;

@@ -232,7 +232,7 @@ fn holder_of_an_open_invitation_cannot_block_its_closure() {
         let view = operator.read_members(mesh).await.unwrap();
         let closure = operator.sign_selective_closure(&view, cluster.invitation.id(), |_| false);
         operator
-            .submit_change(mesh, &closure.unwrap().into(), None)
+            .submit_change(mesh, &closure.unwrap(), None)
             .await
             .unwrap();
         assert_eq!(cluster.list_quorum_members(), [0, 1, 2, 3, 4]);

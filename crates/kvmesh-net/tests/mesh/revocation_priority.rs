@@ -110,7 +110,7 @@ fn revocation_that_peer_sampling_finds_bypasses_the_download_queue() {
 
 #[test]
 fn peer_sampling_does_not_grow_while_a_large_invitation_closure_is_downloaded() {
-    // The closure lists each box, and takes two chunks.
+    // The closure lists each box, and fills a chunk.
     const BOX_COUNT: usize = 60;
     run_with_seeds(async |seed| {
         let config = LinkConfig {
@@ -145,7 +145,7 @@ fn peer_sampling_does_not_grow_while_a_large_invitation_closure_is_downloaded() 
     });
 }
 
-/// Starts a new box on a slow link, which must get a closure of ten chunks within `timeout_s`.
+/// Starts a new box on a slow link, which must get a closure of three chunks within `timeout_s`.
 async fn join_after_closure(seed: u64, has_stalling_holder: bool, timeout_s: u64) {
     const BOX_COUNT: usize = 200;
     let config = LinkConfig {

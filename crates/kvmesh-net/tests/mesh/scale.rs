@@ -214,14 +214,15 @@ async fn measure_closure(box_count: usize, has_neighbors: bool) -> usize {
     sleep_seconds(120).await;
     let packet_count = cluster.take_packet_count() as usize;
     println!("{box_count} boxes, has_neighbors is {has_neighbors}: {packet_count} packets");
-    let count_view_bytes = |mesh: &Mesh| mesh.export_view().len();
-    let expected_bytes = count_view_bytes(&cluster.meshes[0]);
-    assert!((cluster.meshes.iter()).all(|mesh| count_view_bytes(mesh) == expected_bytes));
+    for mesh in &cluster.meshes {
+        assert!(mesh.is_invitation_closed(&cluster.invitation.id()));
+        assert_eq!(mesh.get_members().len(), box_count);
+    }
     packet_count / box_count
 }
 
 #[test]
-fn closure_needs_no_download_of_known_ids_and_no_peer_sampling() {
+fn closure_needs_few_packets_and_no_peer_sampling() {
     let packets_per_box = run_simulation(measure_closure(100, true));
     assert!(packets_per_box < 25, "packets_per_box is {packets_per_box}");
 }

@@ -230,8 +230,10 @@ impl TestMesh {
         let ids = kept_indexes.into_iter().map(|index| self.get_id(index));
         let invitation = operator.create_invitation(INVITATION_SEED).id();
         let closure = operator.sign_closure_with_boxes(invitation, ids.collect());
-        let encoded = closure.unwrap().encoded;
-        self.get_mesh(0).submit_change(&encoded).await.unwrap();
+        self.get_mesh(0)
+            .confirm_change(&closure.unwrap(), None)
+            .await
+            .unwrap();
     }
 
     async fn start_node(&self, index: usize) -> Node {

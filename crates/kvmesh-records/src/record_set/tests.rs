@@ -11,8 +11,8 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
 use super::*;
-use crate::content::{InvitationClosure, MembershipBody};
-use crate::{Credentials, Header, MeshView, Operator, Urgency};
+use crate::content::MembershipBody;
+use crate::{Credentials, Header, Operator, Urgency};
 
 const REPLICA_COUNT: usize = 3;
 const MEMBER_COUNT: u8 = 12;
@@ -20,10 +20,8 @@ const MEMBER_COUNT: u8 = 12;
 #[derive(Clone, Debug)]
 enum Step {
     Revoke(u8),
-    Close {
-        expelled_index: u8,
-        is_legacy: bool,
-    },
+    /// Expels one box.
+    Close(u8),
     Receive(Index),
     /// Keeps only the first records that the replica received.
     Revert(Index),
@@ -32,8 +30,7 @@ enum Step {
 fn generate_step() -> impl Strategy<Value = Step> {
     prop_oneof![
         1 => (0..MEMBER_COUNT).prop_map(Step::Revoke),
-        2 => (0..MEMBER_COUNT, any::<bool>())
-            .prop_map(|(expelled_index, is_legacy)| Step::Close { expelled_index, is_legacy }),
+        2 => (0..MEMBER_COUNT).prop_map(Step::Close),
         6 => any::<Index>().prop_map(Step::Receive),
         1 => any::<Index>().prop_map(Step::Revert),
     ]
@@ -75,77 +72,65 @@ fn sign_membership(operator: &Operator, index: u8) -> Arc<Record> {
     .unwrap()
 }
 
-/// Returns all signed records, and the boxes that some change excluded.
-fn run_steps(
-    operator: &Operator,
-    steps: Vec<(usize, Step)>,
-) -> (Vec<Arc<Record>>, BTreeSet<NodeId>) {
-    let (public_key, invitation) = (
-        operator.public_key(),
-        operator.create_invitation([101; 32]).id(),
-    );
-    let mut all_records: Vec<_> = (0..MEMBER_COUNT)
-        .map(|index| sign_membership(operator, index))
+#[derive(Clone)]
+enum Item {
+    Record(Arc<Record>),
+    Closure(Closure),
+}
+
+fn create_set(operator: &Operator, items: &[Item]) -> RecordSet {
+    let mut set = RecordSet::new(operator.public_key());
+    for item in items {
+        match item {
+            Item::Record(record) => _ = set.insert(record),
+            Item::Closure(closure) => _ = set.insert_closure(closure),
+        }
+    }
+    set
+}
+
+/// Returns all signed items, and the boxes that some change excluded.
+fn run_steps(operator: &Operator, steps: Vec<(usize, Step)>) -> (Vec<Item>, BTreeSet<NodeId>) {
+    let invitation = operator.create_invitation([101; 32]).id();
+    let mut all_items: Vec<_> = (0..MEMBER_COUNT)
+        .map(|index| Item::Record(sign_membership(operator, index)))
         .collect();
-    let mut replicas = vec![all_records.clone(); REPLICA_COUNT];
+    let mut replicas = vec![all_items.clone(); REPLICA_COUNT];
     let mut excluded_ids = BTreeSet::new();
     for (replica_index, step) in steps {
         let replica = &mut replicas[replica_index];
-        let view = MeshView {
-            box_id: get_member_id(replica_index as u8),
-            operator: public_key,
-            records: RecordSet::from_stored(public_key, replica),
-        };
-        let encoded = match step {
+        let item = match step {
             Step::Revoke(index) => {
                 excluded_ids.insert(get_member_id(index));
-                operator
+                let encoded = operator
                     .sign_revocation(get_member_id(index))
                     .unwrap()
-                    .encoded
+                    .encoded;
+                let record = Record::verify_all(&operator.public_key(), &encoded).next();
+                Item::Record(record.unwrap().unwrap())
             }
-            Step::Close {
-                expelled_index,
-                is_legacy,
-            } => {
-                let id = get_member_id(expelled_index);
-                excluded_ids.insert(id);
-                if is_legacy {
-                    let admitted_boxes = (0..MEMBER_COUNT)
-                        .map(get_member_id)
-                        .filter(|other| *other != id)
-                        .collect();
-                    let closure = InvitationClosure {
-                        invitation,
-                        admitted_boxes,
-                    };
-                    operator
-                        .sign_record(
-                            Topic::InvitationClosure,
-                            derive_slot(&invitation),
-                            1,
-                            &closure,
-                        )
-                        .unwrap()
-                } else {
-                    operator
-                        .sign_selective_closure(&view, invitation, |member| member.id != id)
-                        .unwrap()
-                        .encoded
-                }
+            Step::Close(index) => {
+                let expelled_id = get_member_id(index);
+                excluded_ids.insert(expelled_id);
+                let set = create_set(operator, replica);
+                let ids = set.members().keys().filter(|id| **id != expelled_id);
+                Item::Closure(Closure {
+                    id: RecordId((all_items.len() as u64).to_le_bytes()),
+                    invitation,
+                    admitted_boxes: ids.map(IdPrefix::from).collect(),
+                    is_unreviewed: index % 2 == 0,
+                })
             }
-            Step::Receive(index) => index.get(&all_records).encoded.clone(),
+            Step::Receive(index) => index.get(&all_items).clone(),
             Step::Revert(index) => {
                 replica.truncate(index.index(replica.len()).max(MEMBER_COUNT.into()));
                 continue;
             }
         };
-        for record in Record::verify_all(&public_key, &encoded).map(Result::unwrap) {
-            replica.push(record.clone());
-            all_records.push(record);
-        }
+        replica.push(item.clone());
+        all_items.push(item);
     }
-    (all_records, excluded_ids)
+    (all_items, excluded_ids)
 }
 
 proptest! {
@@ -155,19 +140,20 @@ proptest! {
         seed: u64,
     ) {
         let operator = Operator::new(KeyPair::from_seed([100; 32]));
-        let (mut records, excluded_ids) = run_steps(&operator, steps);
-        let in_signing_order = RecordSet::from_stored(operator.public_key(), &records);
+        let (mut items, excluded_ids) = run_steps(&operator, steps);
+        let in_signing_order = create_set(&operator, &items);
 
         // Two partitions evict independently, and then exchange only what they have retained.
         let mut rng = StdRng::seed_from_u64(seed);
-        records.shuffle(&mut rng);
+        items.shuffle(&mut rng);
         let mut retained = Vec::new();
-        for part in records.chunks(records.len().div_ceil(2)) {
-            let set = RecordSet::from_stored(operator.public_key(), part);
-            retained.extend(set.records_by_key.values().cloned());
+        for part in items.chunks(items.len().div_ceil(2)) {
+            let set = create_set(&operator, part);
+            retained.extend(set.records_by_key.values().cloned().map(Item::Record));
+            retained.extend(part.iter().filter(|item| matches!(item, Item::Closure(_))).cloned());
         }
         retained.shuffle(&mut rng);
-        let merged = RecordSet::from_stored(operator.public_key(), &retained);
+        let merged = create_set(&operator, &retained);
         prop_assert_eq!(merged.compute_digest(), in_signing_order.compute_digest());
         for id in (0..MEMBER_COUNT).map(get_member_id) {
             prop_assert_eq!(merged.members().contains_key(&id), !excluded_ids.contains(&id));

@@ -1,10 +1,12 @@
 //! Relabelings of one box, against old disks and closures.
 
 use kvmesh_core::digest::Fingerprint;
-use kvmesh_net::mesh::{Credentials, Invitation, Mesh, MeshConfig, MeshView};
+use kvmesh_log::legacy::import_closures;
+use kvmesh_net::mesh::{Credentials, Invitation, Mesh, MeshConfig, load_view};
 use kvmesh_sim::{LinkConfig, get_node_address, run_simulation};
 
 use crate::cluster::{Cluster, create_key_pair, sleep_seconds};
+use crate::roster::sign_old_closure;
 
 /// The relabeled box, which is the last of the mesh.
 const BOX_INDEX: usize = 3;
@@ -26,10 +28,20 @@ async fn relabel_box(cluster: &Cluster, invitation: &Invitation, label: &str, un
     cluster.network.kill_node(BOX_INDEX);
     let disk = cluster.network.get_disk(BOX_INDEX);
     let credentials = Credentials::load(&disk).await.unwrap().unwrap();
-    let view = MeshView::load(&disk, &credentials).await.unwrap();
+    let view = load_view(&disk, &credentials).await.unwrap();
     (credentials
         .relabel_box(&disk, &view, invitation, label, unix_time_s)
         .await)
+        .unwrap();
+}
+
+/// Closes `invitation` without any box. Up to 0.6.0, no revocation accompanied the closure.
+async fn expel_as_earlier_release(cluster: &Cluster, invitation: &Invitation) {
+    let record = sign_old_closure(cluster, invitation.id(), &[], 1);
+    let change = import_closures(&cluster.operator.public_key(), &[record]);
+    cluster.meshes[0]
+        .confirm_change(&change, None)
+        .await
         .unwrap();
 }
 
@@ -116,9 +128,9 @@ fn box_returns_to_its_former_label_if_a_closure_omits_its_relabeling() {
         let invitation = cluster.operator.create_invitation([4; 32]);
         let closure = (cluster.operator).sign_closure_with_boxes(invitation.id(), Vec::new());
         relabel_box(&cluster, &invitation, "2C", UNIX_TIME_S).await;
-        (cluster.meshes[0]
-            .submit_change(&closure.unwrap().encoded)
-            .await)
+        cluster.meshes[0]
+            .confirm_change(&closure.unwrap(), None)
+            .await
             .unwrap();
         for model_index in [2, 3] {
             assert_label_after_start(&mut cluster, model_index, "flat 3").await;
@@ -143,7 +155,7 @@ fn expelled_box_does_not_return_with_its_former_certificate() {
         let (operator, mesh) = (&cluster.operator, &cluster.meshes[0]);
         let view = operator.read_members(mesh).await.unwrap();
         let closure = operator.sign_selective_closure(&view, invitation.id(), |_| false);
-        mesh.submit_change(&closure.unwrap().encoded).await.unwrap();
+        mesh.confirm_change(&closure.unwrap(), None).await.unwrap();
         cluster.network.kill_node(BOX_INDEX);
         cluster.network.get_disk(BOX_INDEX).delete_files("");
         for index in [1, BOX_INDEX] {
@@ -163,12 +175,7 @@ fn closure_of_an_earlier_release_readmits_no_relabeled_box() {
         let invitation = cluster.operator.create_invitation([4; 32]);
         relabel_box(&cluster, &invitation, "stranger", UNIX_TIME_S).await;
         assert_label_after_start(&mut cluster, 1, "stranger").await;
-        // Up to 0.6.0, no revocation accompanies the closure.
-        let closure = (cluster.operator).sign_closure_with_boxes(invitation.id(), Vec::new());
-        (cluster.meshes[0]
-            .submit_change(&closure.unwrap().encoded)
-            .await)
-            .unwrap();
+        expel_as_earlier_release(&cluster, &invitation).await;
         relabel_box(&cluster, &cluster.invitation, "flat 3", UNIX_TIME_S + 1).await;
         let platform = cluster.network.start_node(BOX_INDEX);
         let config = MeshConfig {
@@ -191,11 +198,7 @@ async fn is_readmitted_after_restarts(has_blank_box: bool) -> bool {
     relabel_box(&cluster, &invitation, "stranger", UNIX_TIME_S).await;
     assert_label_after_start(&mut cluster, 1, "stranger").await;
     cluster.network.kill_node(BOX_INDEX);
-    let closure = (cluster.operator).sign_closure_with_boxes(invitation.id(), Vec::new());
-    (cluster.meshes[0]
-        .submit_change(&closure.unwrap().encoded)
-        .await)
-        .unwrap();
+    expel_as_earlier_release(&cluster, &invitation).await;
     for index in 0..40 {
         cluster
             .publish_template(0, &index.to_string())
@@ -221,8 +224,7 @@ fn expulsion_by_an_earlier_release_outlasts_compactions_and_restarts() {
 }
 
 #[test]
-#[should_panic = "the expelled box is a member"]
-fn known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box() {
+fn expulsion_by_an_earlier_release_holds_on_a_blank_box_after_a_command() {
     let is_readmitted = run_simulation(is_readmitted_after_restarts(true));
     assert!(!is_readmitted, "the expelled box is a member");
 }
@@ -237,7 +239,7 @@ fn box_that_is_relabeled_during_the_question_of_a_closure_stays_a_member() {
         relabel_box(&cluster, &invitation, "2C", UNIX_TIME_S).await;
         assert_label_after_start(&mut cluster, 1, "2C").await;
         let closure = operator.sign_invitation_closure(&view, invitation.id());
-        mesh.submit_change(&closure.unwrap().encoded).await.unwrap();
+        mesh.confirm_change(&closure.unwrap(), None).await.unwrap();
         relabel_box(&cluster, &cluster.invitation, "2C", UNIX_TIME_S + 1).await;
         assert_label_after_start(&mut cluster, 2, "2C").await;
     });
