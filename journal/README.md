@@ -53,6 +53,7 @@ Each file records one design decision: the problem, every option with its number
 - [The default model](default-model.md)
 - [Revocations: old disks and dead links](revocation.md)
 - [The cost of closing an invitation](invitation-closure.md)
+- [The roster in the log](roster.md)
 - [The operator's commands and the building view](operator-tools.md)
 
 ## Network

@@ -124,5 +124,4 @@ Splitting `Mesh`, which had methods in 24 files and now has them in 6, and openi
 
 - The log and the records still have a table of retry policies each, and separate `Push` and `List` requests. The log's carry blob notices and the voter's state.
 - The tree, the ring's rate, the pacing of first contacts and the circuit breaker still begin at 200 boxes.
-- **The roster is not in the log.** A closure of 1,200 boxes has 38 KB, so it would be a blob, and blobs wait for the gate that closures open.
-  It would not end [S3](bugs/S3-expelled-box-returns.md) either, or the takeover of a quorum before the first closure: both need the operator to tell honest boxes from others, which a closure already records.
+- The roster has since [moved into the log](roster.md).

@@ -18,7 +18,6 @@ from bench.harness.lab_mesh import MODEL_PATH
 CASE_DIRECTORY = Path(__file__).parent / "known_issues"
 # These have `should_panic`, and run with the other Rust tests.
 RUST_TESTS = {
-    "S3": "known_issue_closure_of_an_earlier_release_readmits_a_relabeled_box",
     "P6": "known_issue_full_default_cache_on_a_slow_card_is_advertised_within_60_s_of_a_power_cut",
     "P102": "known_issue_transfer_fills_a_fast_link_that_reorders_packets",
     "P115": "known_issue_requests_to_all_boxes_of_a_building_after_a_power_cut_get_the_new_text",

@@ -1,0 +1,28 @@
+# The roster in the log
+
+**Problem.** A closure was a record with a set, a storage path and a confirmation of its own. An expulsion by 0.6.0 could be undone ([S3](bugs/S3-expelled-box-returns.md)),
+and strangers in the quorum could block their own expulsion ([S161](bugs/S161-strangers-hold-the-quorum.md)).
+
+## Design
+
+- A closure is an entry of the key `Roster(invitation)`. All entries of that key count, so it has no parents and no time, and a repeated command signs the same entry.
+- It lists the first 16 bytes of each ID, inline. 1,500 boxes take 24 KB instead of 48 KB.
+- The revocation gate still waits for it. The comparison carries a digest of the closures, and `ListRoster` lists only those. A whole merge would not do:
+  it needs the blobs of imported templates, which the gate withholds.
+- The site's ID is the operator's public key. A random ID that the key's backup carries would identify the same thing, and every signature and entry ID covers the key already.
+
+| Option | Verdict |
+| --- | --- |
+| The list as a blob, rebuilt from the member list | One small entry. But a box could then know that an invitation is closed and not who stays, for ever if the blob is lost. Not built |
+| A revocation of the invitation's key, beside the list | The same state. Not built |
+| No gate for closures, and a revocation of every expelled box | An old card would serve a new key of a closed invitation until its next sync. Not built |
+| One list per zone | A box could then take any label with a leaked, closed invitation, and two computers' lists would need a merge rule. Not built |
+| **The list inline** | Chosen. It replaces [the rebuilding](invitation-closure.md), so every box downloads it |
+
+## Old closures
+
+A closure of 0.4.0 to 0.7.0 is imported like a template, with its record as the blob. That blob passes the gate. Of the two copies that 0.5.0 to 0.7.0 signed, one is imported.
+
+If 0.6.0 or earlier signed one of several closures, the first command reads the quorum and two member lists, and signs the closures again without the boxes that are neither listed nor revoked.
+That happens once, so a later command through a box that lacks members expels nobody. It is skipped while at least half of the boxes are unlisted.
+An honest box that all three lists lack at that moment needs a new invitation.
