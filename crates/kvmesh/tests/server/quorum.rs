@@ -133,3 +133,34 @@ fn list_of_kept_names_is_not_restored_without_its_revocation() {
     boxes[0].publish_text("newer", &[&key_option]);
     assert!(has_list());
 }
+
+#[test]
+fn closure_expels_strangers_that_block_the_quorum() {
+    let mut boxes = start_boxes(7);
+    let key_option = boxes[0].write_operator_key();
+    boxes[0].publish_text("old", &[&key_option]);
+    let members = boxes[0].run_json_command(&["members"]);
+    let invitation = members[0]["invitation"].as_str().unwrap();
+    boxes.truncate(3);
+    let get_id = |test_box: &TestBox| {
+        let status = test_box.run_json_command(&["status"]);
+        status["membership"]["id"].as_str().unwrap().to_owned()
+    };
+    let ids = Vec::from_iter(boxes.iter().map(get_id));
+    let path = boxes[0].write_file("keep.txt", &ids.join("\n"));
+    boxes[0].run_json_command(&[
+        "invite",
+        "--close",
+        invitation,
+        "--keep",
+        &path,
+        "--yes",
+        &key_option,
+    ]);
+
+    let quorum = boxes[0].run_json_command(&["quorum", "show"]);
+    assert_eq!(quorum["sets"].as_array().unwrap().len(), 1);
+    assert_eq!(quorum["sets"][0]["members"].as_array().unwrap().len(), 3);
+    assert_eq!(get_text(&boxes[2]), "old");
+    boxes[1].publish_text("new", &[&key_option]);
+}
