@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::block::{VerifiedBlock, count_slices};
+use kvmesh_core::filter::BloomFilter;
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, BlockKey, Scope};
 use kvmesh_core::trace::Event;
@@ -69,7 +70,7 @@ impl Scenario {
         mesh.network.take_counters();
         let restart_time = Instant::now();
         mesh.restart_node(HOLDER).await;
-        // Without a stale summary, box 0 lists only what the holder has verified.
+        // Without a stale summary of its own, box 0 gets every batch of verified blocks.
         mesh.network.power_off_node(0);
         mesh.network.get_disk(0).delete_files("state/catalog");
         mesh.start_node_again(0).await;
@@ -108,15 +109,18 @@ impl Scenario {
         save_time.elapsed()
     }
 
-    /// How often box 0's copy of the holder's summary has changed since the restart.
-    fn count_summary_updates(&self) -> usize {
+    /// The summaries that box 0 has received from the holder since the restart or the last call.
+    fn take_summary_updates(&self) -> Vec<BloomFilter> {
         let holder_id = self.mesh.nodes[HOLDER].mesh().unwrap().local_id();
-        (self.mesh.network.take_events().iter())
+        (self.mesh.network.take_events().into_iter())
             .filter(|traced| traced.node == 0)
-            .filter(|traced| {
-                matches!(traced.event, Event::SummaryUpdated { neighbor, .. } if neighbor == holder_id)
+            .filter_map(|traced| match traced.event {
+                Event::SummaryUpdated { neighbor, summary } if neighbor == holder_id => {
+                    Some(summary)
+                }
+                _ => None,
             })
-            .count()
+            .collect()
     }
 }
 
@@ -136,13 +140,18 @@ fn large_cache_is_advertised_by_value_at_the_speed_of_the_card() {
     run_simulation(async {
         let scenario = Scenario::restart_holder(NODE_COUNT, BLOCK_COUNT).await;
         sleep_until(scenario.restart_time + PROMISED_DELAY).await;
-        let used_count = scenario.count_advertised_keys(&scenario.used_keys);
-        let early_count = scenario.count_advertised_keys(&scenario.unused_keys);
+        let early_updates = scenario.take_summary_updates();
+        let summary = early_updates.last().unwrap();
+        let [used_count, early_count] = [&scenario.used_keys, &scenario.unused_keys].map(|keys| {
+            keys.iter()
+                .filter(|key| summary.contains(key.to_key_hash()))
+                .count()
+        });
         let store = scenario.mesh.nodes[HOLDER].store();
         store.wait_until_verified().await;
         let verification_time = scenario.restart_time.elapsed();
         sleep(PROMISED_DELAY).await;
-        let update_count = scenario.count_summary_updates();
+        let update_count = early_updates.len() + scenario.take_summary_updates().len();
         println!(
             "{BLOCK_COUNT} blocks: {used_count} of {} used and {early_count} others advertised at 30 s, \
          verified in {verification_time:.0?}, {update_count} summary updates, {} packets",
