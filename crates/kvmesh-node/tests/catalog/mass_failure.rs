@@ -9,6 +9,8 @@ const BOX_COUNT: usize = 200;
 /// Of the busiest collision domain. 600 boxes with full caches take three times as much as this test,
 /// and may take 10 %.
 const MAX_AIRTIME_SHARE: f64 = 0.1 / 3.0;
+/// Packets have no promised limit after faults. This one is 15 % above the measured rate.
+const MAX_PACKETS_PER_S: u64 = 90;
 
 /// As in the workload `faults`, a fifth of the boxes restart, some with a wiped disk or another model.
 #[test]
@@ -33,7 +35,9 @@ fn mass_restart_stays_within_the_airtime_budget() {
         let counters = cluster.network.take_counters();
         let airtimes = counters.nodes.iter().map(|node| node.airtime_around[0]);
         let airtime_share = airtimes.max().unwrap().as_secs_f64() / 300.0;
-        println!("airtime_share is {airtime_share}");
+        let packets_per_s = counters.count_packets() / 300;
+        println!("airtime_share is {airtime_share}, and packets_per_s is {packets_per_s}");
+        assert!(packets_per_s < MAX_PACKETS_PER_S);
         assert!(airtime_share < MAX_AIRTIME_SHARE);
     });
 }
