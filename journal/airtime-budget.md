@@ -47,3 +47,26 @@ The last row's slowest prompts mostly restore a long template from flash, whose 
 - **Local minima of a hash** as the boxes that ask the advertiser (an earlier experiment) keep a hot spot that grows with the mesh. It remains only below 200 boxes.
 
 Not tried: saving neighbors' groups at the same time, which would halve the deltas' packets because a response carries a delta too.
+
+## The first five minutes
+
+600 boxes sent up to 264 packets/s while a new building's first templates arrived ([P7](bugs/P7-mass-restart.md)), and `peak` took 10.1 % of a domain. A temporary patch logged every frame with its message type.
+The steady rate held. But a box paid after it sent, so the growth of all debts came on top: 21 packets per box, or 43 a second.
+
+- **Leaves set the pace, and paid least.** A box was charged the unpaced packets that it sent. A leaf of the tree only acknowledges batches, and every relay above it pulls each text that it asks for. A box now pays for the sent or the received ones, whichever are more.
+- **Bursts were deferred.** The cap of 70 % spread the 30 packets per box of a publication and a tree's construction over 12 minutes. It now limits only the long-run share.
+- **Deltas.** Half of a delta is charged before the wait for it.
+- **"Pending".** A relay no longer answers a first request, because the text mostly arrives before the retransmission. Holding the response instead would have looked like congestion.
+- **Redirections.** With 48 MB, 70 to 200 boxes pulled a popular text from its advertiser, over nine hops. The advertiser now names the nearest earlier recipient, which took a chunk's mean path from 3.3 to 1.8 hops.
+  Relaying along the tree was rejected on paper: 70 boxes span about 230 edges, so it needs four times the packets.
+
+Cells are the maximum, and for `peak` the worst five minutes of the domain. "Start" is a workload's first 10 or 25 minutes. Each row adds to the previous one, and each cell is one run.
+
+| Variant | Start of `default-cache`, seed 110 | Start of `peak`, seed 101 | `peak`, seed 101 |
+| --- | --- | --- | --- |
+| Before | 246 | 254; 8.3 | 259; 10.1 |
+| Received packets, no "pending", redirections, and 200 instead of 215 packets/s | 227 | 243; 5.4 | 250; 5.3 |
+| Half of a delta in advance | 225 | 230; 4.6 | Not run |
+| Bursts at once | 226 | Not run | 235; 5.0 |
+
+The p99 TTFT of `peak` was 6.58 s before and 6.48 s after, and its domain at the peak 1.8 and 1.2 %. Elected copies still wait for no budget.

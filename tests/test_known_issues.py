@@ -27,10 +27,13 @@ CASES = {
     "H21": "engine/memory_of_a_small_machine.py",
     "H44": "simulator/staggered_power_cut.workload.jsonl",
     "S28": "simulator/slow_lossy_join.case.jsonl",
-    "P7": "simulator/packets_of_the_first_publications.py",
     "P147": "simulator/edit_on_slow_flash.case.jsonl",
     "P54": "../../crates/kvmesh-lab/tests/large_regressions/joining-boxes-resume-behind-slow-relays.case.jsonl",
     "P43": "../../crates/kvmesh-lab/tests/large_regressions/one-relay-serves-many-slow-boxes.case.jsonl",
+}
+FIXED_CASES = {
+    "W50": "records/running_group_outdated_text.py",
+    "P7": "simulator/packets_of_the_first_publications.py",
 }
 
 
@@ -62,9 +65,9 @@ def test_known_issue(bug_id: str, tmp_path: Path) -> None:
 
 
 @pytest.mark.skipif(not os.environ.get("KVMESH_ALL_KNOWN_ISSUES"), reason="requires KVMESH_ALL_KNOWN_ISSUES=1")
-def test_running_group_behind_a_slow_link_inserts_no_replaced_text() -> None:
-    """The case of the fixed bug W50, on real processes."""
-    command = [sys.executable, str(CASE_DIRECTORY / "records/running_group_outdated_text.py")]
+@pytest.mark.parametrize("bug_id", FIXED_CASES)
+def test_fixed_issue(bug_id: str) -> None:
+    command = [sys.executable, str(CASE_DIRECTORY / FIXED_CASES[bug_id])]
     subprocess.run(command, env=os.environ | {"KVMESH_BINARY_DIRECTORY": str(BINARY_DIRECTORY)}, check=True)
 
 

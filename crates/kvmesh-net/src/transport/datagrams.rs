@@ -27,6 +27,8 @@ use super::requests::PendingRequests;
 use super::service::{PeerDirectory, Service, ServiceQueues, TransportError};
 use super::sessions::SessionTable;
 
+/// For this long, a datagram may arrive after a later one, or after its sender has restarted.
+pub const MAX_DATAGRAM_DELAY: Duration = Duration::from_secs(10);
 const QUEUE_CAPACITY: usize = 1024;
 /// How long a handshake response waits for a reply to carry.
 const HANDSHAKE_RESPONSE_DELAY: Duration = Duration::from_millis(10);
@@ -62,6 +64,7 @@ pub(super) struct DatagramLayer {
     spawner: Arc<dyn Spawner>,
     directory: Arc<dyn PeerDirectory>,
     limiter: Arc<PeerLimiter>,
+    socket: Arc<PacketSocket>,
     pub sessions: Mutex<SessionTable>,
     pub peers: PeerTable,
     pub congestion_control: CongestionControl,
@@ -92,6 +95,7 @@ impl DatagramLayer {
             spawner: platform.spawner.clone(),
             directory: directory.clone(),
             limiter,
+            socket: socket.clone(),
             contact_pacer: ContactPacer::new(StdRng::seed_from_u64(first_request_id.into())).into(),
             admission_lock: tokio::sync::Mutex::default(),
             admission_wakeup: Notify::new(),
@@ -232,6 +236,7 @@ impl DatagramLayer {
         }
         let start_time = Instant::now();
         let response = response.await;
+        (self.socket).count_received_datagram(service.filter(|_| response.is_some()));
         if response.is_some() && (self.contact_pacer.lock()).record_response(start_time.elapsed()) {
             self.admission_wakeup.notify_one();
         }
@@ -331,6 +336,7 @@ impl DatagramLayer {
             }
             _ => return None,
         };
+        (self.socket).count_received_datagram(Service::from_code(header & !TYPE_MASK));
         let payload = message.slice_ref(payload);
         self.queues.try_push(
             header & !TYPE_MASK,

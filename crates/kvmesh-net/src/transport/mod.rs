@@ -35,7 +35,7 @@ mod x25519;
 
 pub use circuit_breaker::BreakerExemption;
 pub use congestion::{Priority, RetryTimer, SendPermit};
-pub use datagrams::{Datagram, Responder};
+pub use datagrams::{Datagram, MAX_DATAGRAM_DELAY, Responder};
 pub use handle::Transport;
 pub use identify::{Identification, IdentifySchedule, PathLoad};
 pub use kvmesh_platform::MAX_DATAGRAM_BYTES;

@@ -75,17 +75,23 @@ impl Traffic {
     }
 }
 
-/// Datagrams sent since the start. Pings, identification, handshakes without a message, and
+/// Datagrams since the start. Pings, identification, handshakes without a message, and
 /// repeated copies belong to no service.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ServiceTraffic {
-    /// By service code.
+    /// The sent ones, by service code.
     datagram_packets: [u64; SERVICE_COUNT],
+    received_packets: [u64; SERVICE_COUNT],
 }
 
 impl ServiceTraffic {
     pub fn iter_datagram_packets(&self) -> impl Iterator<Item = (Service, u64)> {
         Service::ALL.into_iter().zip(self.datagram_packets)
+    }
+
+    /// The datagrams of `service` that this box has sent, and those that it has received.
+    pub fn get_packet_counts(&self, service: Service) -> [u64; 2] {
+        [self.datagram_packets, self.received_packets].map(|counts| counts[service as usize])
     }
 }
 
@@ -155,6 +161,12 @@ impl PacketSocket {
         if let Some(service) = service {
             self.socket.label_next_packet(service as u8);
             self.service_traffic.lock().datagram_packets[service as usize] += 1;
+        }
+    }
+
+    pub fn count_received_datagram(&self, service: Option<Service>) {
+        if let Some(service) = service {
+            self.service_traffic.lock().received_packets[service as usize] += 1;
         }
     }
 

@@ -5,4 +5,5 @@ pub mod advertiser;
 pub mod member_share;
 pub mod pacing;
 pub mod rendezvous;
+mod text_recipients;
 pub mod texts;

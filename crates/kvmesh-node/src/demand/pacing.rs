@@ -20,7 +20,7 @@ use crate::environment::Environment;
 const AIRTIME_SHARE: f64 = 0.08;
 /// 250 packets/s among 600 boxes count as flooding. The rest is a margin for the debts that boxes run
 /// up. The boxes of a larger mesh each get as much as one of 600.
-const MESH_PACKETS_PER_S: f64 = 215.0;
+const MESH_PACKETS_PER_S: f64 = 200.0;
 pub const MAX_SHARING_MEMBER_COUNT: usize = 600;
 /// The airtime of a frame's headers and channel access, in bytes at the path's goodput.
 const FRAME_OVERHEAD_BYTES: f64 = 200.0;
@@ -38,9 +38,12 @@ const TIME_LIMIT: BudgetLimit = BudgetLimit {
 };
 /// In delta intervals. A box that relays or counts for many others must still get to save.
 const MAX_WAIT_INTERVALS: f64 = 3.0;
+/// Of a delta, before it is sent. A box is then as often ahead of its budget as behind it, so the
+/// debts of all boxes do not add up to a burst when they begin to save.
+const PREPAID_SHARE: f64 = 0.5;
 /// Spreads one delta of every box over more than five minutes.
 const MAX_JITTER_INTERVALS: f64 = 2.0;
-/// Of the budget. A box that relays or counts for many others must still get to copy.
+/// Of the budget, in the long run. A box that relays or counts for many others must still get to copy.
 const MAX_UNPACED_SHARE: f64 = 0.7;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(20);
 /// The time for a saved copy to appear in its neighbors' summaries.
@@ -95,6 +98,9 @@ pub struct Pacer {
     budget: Mutex<Budget>,
     #[new(default)]
     delta_time: Mutex<Option<Instant>>,
+    /// The part of the next delta that has been charged.
+    #[new(default)]
+    prepaid_cost: Mutex<Duration>,
 }
 
 impl Pacer {
@@ -138,37 +144,50 @@ impl Pacer {
 
     /// Charges the control packets that nothing paces, so that background work leaves room for them.
     pub async fn charge_unpaced_packets(self: Arc<Self>) {
-        let (mut charged_count, mut uncharged_cost) =
-            (self.count_unpaced_packets(), Duration::ZERO);
+        let mut charged_counts = self.count_unpaced_packets();
+        let mut charged_costs = Budget::default();
         loop {
             sleep(SAMPLE_INTERVAL).await;
-            let previous_count =
-                std::mem::replace(&mut charged_count, self.count_unpaced_packets());
-            let packet_count = charged_count.saturating_sub(previous_count) as f64;
+            let previous_counts =
+                std::mem::replace(&mut charged_counts, self.count_unpaced_packets());
+            let [sent_count, received_count] =
+                [0, 1].map(|index| charged_counts[index].saturating_sub(previous_counts[index]));
+            // The leaves of the tree send little, but their requests set the pace of all relays.
+            let packet_count = sent_count.max(received_count) as f64;
             let channel = self.measure_channel();
             // Most go to the nearest neighbors.
             if let Some(rate) = (channel.neighbor_rates).get(channel.neighbor_rates.len() / 4) {
                 let cost =
                     channel.compute_cost(packet_count, packet_count * UNPACED_PACKET_BYTES, *rate);
-                uncharged_cost = (uncharged_cost + cost).min(channel.compute_delta_cost());
-                let cost = uncharged_cost.min(SAMPLE_INTERVAL.mul_f64(MAX_UNPACED_SHARE));
-                uncharged_cost -= cost;
+                // A burst, such as a publication, is charged at once.
+                let limit = BudgetLimit {
+                    burst: channel
+                        .compute_delta_cost()
+                        .max(SAMPLE_INTERVAL)
+                        .as_secs_f64(),
+                    refill_per_s: MAX_UNPACED_SHARE,
+                };
+                let now_s = self.env.get_uptime_s();
+                let free_s = (limit.burst - charged_costs.get_debt(limit, now_s)).max(0.0);
+                let cost = cost.min(Duration::from_secs_f64(free_s));
+                charged_costs.spend(limit, cost.as_secs_f64(), now_s);
                 self.charge_cost(cost);
             }
         }
     }
 
-    /// Deltas and texts are charged with their responses, by the box that causes them.
-    fn count_unpaced_packets(&self) -> u64 {
-        self.env.mesh.as_ref().map_or(0, |mesh| {
-            let paced_count = (mesh
-                .transport()
-                .get_service_traffic()
-                .iter_datagram_packets())
-            .filter(|(service, _)| matches!(service, Service::Summaries | Service::Texts))
-            .map(|(_, packet_count)| packet_count)
-            .sum();
-            (mesh.transport().get_traffic().control.sent_packets).saturating_sub(paced_count)
+    /// The sent and the received ones. Deltas and texts are charged with their responses, by the box
+    /// that causes them.
+    fn count_unpaced_packets(&self) -> [u64; 2] {
+        self.env.mesh.as_ref().map_or([0; 2], |mesh| {
+            let total = mesh.transport().get_traffic().control;
+            let services = mesh.transport().get_service_traffic();
+            let [summaries, texts] =
+                [Service::Summaries, Service::Texts].map(|id| services.get_packet_counts(id));
+            [
+                (total.sent_packets).saturating_sub(summaries[0] + texts[0]),
+                (total.received_packets).saturating_sub(summaries[1] + texts[1]),
+            ]
         })
     }
 
@@ -176,7 +195,8 @@ impl Pacer {
         *self.delta_time.lock() = Some(Instant::now());
         let interval = self.get_delta_interval();
         let max_debt = interval.mul_f64(MAX_WAIT_INTERVALS + 1.0);
-        self.charge_cost(interval.min(max_debt.saturating_sub(self.get_debt())));
+        let cost = interval.saturating_sub(std::mem::take(&mut *self.prepaid_cost.lock()));
+        self.charge_cost(cost.min(max_debt.saturating_sub(self.get_debt())));
     }
 
     /// The time until this box has earned what it has spent.
@@ -189,6 +209,10 @@ impl Pacer {
     /// all boxes of a quiet mesh would make them all send one at once.
     pub async fn wait_for_delta_budget(&self) {
         let interval = self.get_delta_interval();
+        let prepaid_cost = interval.mul_f64(PREPAID_SHARE);
+        if std::mem::replace(&mut *self.prepaid_cost.lock(), prepaid_cost).is_zero() {
+            self.charge_cost(prepaid_cost);
+        }
         // A box that sends deltas continuously is out of step already, and jitter would waste its budget.
         let idle_time = (self.delta_time.lock()).map_or(Duration::MAX, |time| {
             time.elapsed().saturating_sub(interval)

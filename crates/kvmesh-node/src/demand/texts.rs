@@ -13,8 +13,10 @@ use derive_new::new;
 use kvmesh_core::budget::{Budget, BudgetLimit};
 use kvmesh_core::codec::{decode, decode_versioned, encode, encode_versioned};
 use kvmesh_core::compression::{compress, decompress};
+use kvmesh_core::fetch::MAX_CONTACT_COUNT;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::memo::{memoize_bytes, try_memoize_bytes};
+use kvmesh_core::path::Position;
 use kvmesh_core::template::{
     Advertisement, MAX_TEMPLATE_TEXT_BYTES, TemplateId, TemplateText, TemplateVersion,
 };
@@ -29,11 +31,12 @@ use tokio::time::timeout;
 
 use super::advertisements::Advertisements;
 use super::pacing::{MAX_SHARING_MEMBER_COUNT, Pacer};
+use super::text_recipients::TextRecipients;
 use crate::background::task_set::TaskSet;
 use crate::environment::Environment;
 use crate::templates::{Template, TemplateRegistry};
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 /// Leaves room for the other fields of a [`Message::Chunk`].
 const CHUNK_BYTES: usize = SAFE_DATAGRAM_BYTES - 40;
 /// The chunks that one request brings: most texts whole, and a small part of a link's queue.
@@ -58,18 +61,36 @@ const MAX_WAITING_PEER_COUNT: usize = 32;
 /// Chunks are those of the encoded text after DEFLATE. The last is short; an unknown text is empty.
 #[derive(Serialize, Deserialize)]
 enum Message {
-    /// The response is that chunk, as an `Option`. The rest of its window precedes it, unacknowledged.
-    /// `None` means that the peer is pulling the text, and will push its first window.
+    /// The rest of the chunk's window precedes the [`Response`], unacknowledged.
     Request {
         template_id: TemplateId,
         chunk_index: u8,
-        may_relay: bool,
+        mode: PullMode,
     },
     Chunk {
         template_id: TemplateId,
         chunk_index: u8,
         bytes: Bytes,
     },
+}
+
+/// What the source may do other than sending its own copy.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+enum PullMode {
+    Direct,
+    /// It may pull the text first.
+    Relayed,
+    /// It may name a box that is nearer to the requester's position.
+    Redirectable(Position),
+}
+
+#[derive(Serialize, Deserialize)]
+enum Response {
+    Chunk(Bytes),
+    /// The source is pulling the text, and will push its first window. Most arrive before a
+    /// retransmission, so the first attempt gets no response.
+    Pending,
+    Redirection(NodeId),
 }
 
 /// The chunks that arrived ahead of their request, by index.
@@ -79,6 +100,7 @@ enum PullError {
     Unavailable,
     /// The peer was still pulling the text itself.
     Pending,
+    Redirected(NodeId),
 }
 
 #[derive(new)]
@@ -98,6 +120,8 @@ pub struct TextExchange {
     relay_budget: Mutex<Budget>,
     #[new(default)]
     pull_locks: LockMap<TemplateId>,
+    #[new(default)]
+    recipients: Mutex<TextRecipients>,
     /// A text is requested in consecutive chunks, and often by several peers in a row.
     #[new(default)]
     last_text: Mutex<Option<(Arc<TemplateText>, Bytes)>>,
@@ -118,7 +142,8 @@ impl TextExchange {
             (Some(template), _) => template,
             (None, Some(text)) => self.templates.resolve_in_background(text).await?,
             (None, None) => {
-                let text = Arc::new(self.pull_text(source, version.id, false).await.ok()?);
+                let pull = self.pull_text(source, version.id, PullMode::Direct);
+                let text = Arc::new(pull.await.ok()?);
                 self.templates.resolve_in_background(text).await?
             }
         };
@@ -194,15 +219,25 @@ impl TextExchange {
             });
         }
         sources.extend(Some(advertiser).filter(|id| !sources.contains(id)));
-        for source in sources {
-            let may_relay = Some(source) == upstream_peer;
-            match self.pull_text(source, template_id, may_relay).await {
+        let mut index = 0;
+        while let Some(&source) = sources.get(index) {
+            index += 1;
+            let mode = if Some(source) == upstream_peer {
+                PullMode::Relayed
+            } else if source == advertiser && sources.len() < MAX_CONTACT_COUNT {
+                PullMode::Redirectable(peers.neighbors.get_position())
+            } else {
+                PullMode::Direct
+            };
+            let may_redirect = matches!(mode, PullMode::Redirectable(_));
+            match self.pull_text(source, template_id, mode).await {
                 Ok(text) if text.derive_id(&self.env.key_space.fingerprint) == template_id => {
                     return Some(text);
                 }
                 // Every box of the subtree would otherwise turn to the advertiser.
                 Err(PullError::Pending) => return None,
-                Ok(_) | Err(PullError::Unavailable) => {}
+                Err(PullError::Redirected(peer)) if may_redirect => sources.extend([peer, source]),
+                Ok(_) | Err(PullError::Unavailable | PullError::Redirected(_)) => {}
             }
         }
         None
@@ -223,7 +258,7 @@ impl TextExchange {
         &self,
         source: NodeId,
         template_id: TemplateId,
-        may_relay: bool,
+        mut mode: PullMode,
     ) -> Result<TemplateText, PullError> {
         if source == self.env.local_id() {
             return Err(PullError::Unavailable);
@@ -232,33 +267,45 @@ impl TextExchange {
         let mut pushed_chunks = self.pulls.lock().entry(pull_key).or_default().subscribe();
         let (mut bytes, mut chunk_index, mut wait_count) = (Vec::new(), 0, 0);
         let result = loop {
-            let pushed_chunk = pushed_chunks.borrow().get(&chunk_index).cloned();
-            let packet_count = if pushed_chunk.is_some() { 1 } else { 2 };
+            let packet_count = 2 - usize::from(pushed_chunks.borrow().contains_key(&chunk_index));
             let request = Message::Request {
                 template_id,
                 chunk_index,
-                may_relay,
+                mode: mode.clone(),
             };
-            let chunk = match pushed_chunk {
-                Some(chunk) => Some(chunk),
-                None => (self.request_chunk(source, &request).await).unwrap_or(Some(Bytes::new())),
-            };
-            let size_bytes = chunk.as_ref().map_or(0, Bytes::len);
-            (self.pacer).charge_exchange(&source, packet_count, size_bytes);
-            let Some(chunk) = chunk else {
-                wait_count += 1;
-                if !may_relay || wait_count > RELAY_WAIT_COUNT {
-                    break Err(match may_relay {
-                        true => PullError::Pending,
-                        false => PullError::Unavailable,
-                    });
+            let response = tokio::select! {
+                biased;
+                Ok(chunks) = pushed_chunks.wait_for(|chunks| chunks.contains_key(&chunk_index)) => {
+                    Response::Chunk(chunks[&chunk_index].clone())
                 }
-                let first_push = pushed_chunks.wait_for(|chunks| !chunks.is_empty());
-                drop(timeout(RELAY_TIMEOUT, first_push).await);
-                let last_push = pushed_chunks.wait_for(|chunks| chunks.contains_key(&0));
-                drop(timeout(WINDOW_TIMEOUT, last_push).await);
-                continue;
+                response = self.request_chunk(source, &request) => {
+                    response.unwrap_or(Response::Chunk(Bytes::new()))
+                }
             };
+            let size_bytes = match &response {
+                Response::Chunk(chunk) => chunk.len(),
+                _ => 0,
+            };
+            (self.pacer).charge_exchange(&source, packet_count, size_bytes);
+            let chunk = match response {
+                Response::Chunk(chunk) => chunk,
+                Response::Redirection(peer) => break Err(PullError::Redirected(peer)),
+                Response::Pending if mode != PullMode::Relayed => {
+                    break Err(PullError::Unavailable);
+                }
+                Response::Pending if wait_count == RELAY_WAIT_COUNT => {
+                    break Err(PullError::Pending);
+                }
+                Response::Pending => {
+                    wait_count += 1;
+                    let first_push = pushed_chunks.wait_for(|chunks| !chunks.is_empty());
+                    drop(timeout(RELAY_TIMEOUT, first_push).await);
+                    let last_push = pushed_chunks.wait_for(|chunks| chunks.contains_key(&0));
+                    drop(timeout(WINDOW_TIMEOUT, last_push).await);
+                    continue;
+                }
+            };
+            mode = PullMode::Direct;
             bytes.extend_from_slice(&chunk);
             chunk_index += 1;
             if chunk.len() < CHUNK_BYTES || bytes.len() > MAX_ENCODED_TEXT_BYTES {
@@ -269,7 +316,7 @@ impl TextExchange {
         result
     }
 
-    async fn request_chunk(&self, source: NodeId, request: &Message) -> Option<Option<Bytes>> {
+    async fn request_chunk(&self, source: NodeId, request: &Message) -> Option<Response> {
         let peers = self.env.peers.as_ref()?;
         let priority = if peers.neighbors.is_reachable(&source) {
             Priority::Background
@@ -313,7 +360,7 @@ impl TextExchange {
                     Ok(Message::Request {
                         template_id,
                         chunk_index,
-                        may_relay,
+                        mode,
                     }),
                     Some(responder),
                 ) => {
@@ -321,9 +368,24 @@ impl TextExchange {
                     let response = match library.get_text(&template_id) {
                         // The requester retransmits.
                         Some(_) if !library.may_send_text(&template_id) => continue,
-                        Some(text) => Some(self.push_window(peer, template_id, &text, chunk_index)),
-                        None if may_relay && self.start_relay(peer, template_id) => None,
-                        None => Some(Bytes::new()),
+                        Some(text) => match self.find_nearer_recipient(peer, template_id, mode) {
+                            Some(recipient) => Response::Redirection(recipient),
+                            None => Response::Chunk(self.push_window(
+                                peer,
+                                template_id,
+                                &text,
+                                chunk_index,
+                            )),
+                        },
+                        None if mode == PullMode::Relayed && self.start_relay(template_id) => {
+                            let mut waiting_peers = self.waiting_peers.lock();
+                            let peers = waiting_peers.entry(template_id).or_default();
+                            if peers.len() < MAX_WAITING_PEER_COUNT && peers.insert(peer) {
+                                continue;
+                            }
+                            Response::Pending
+                        }
+                        None => Response::Chunk(Bytes::new()),
                     };
                     responder.respond(&encode(&response));
                 }
@@ -344,8 +406,27 @@ impl TextExchange {
         }
     }
 
-    /// Pulls an advertised text for `peer`. Returns `false` if `peer` must ask another box.
-    fn start_relay(self: &Arc<Self>, peer: NodeId, template_id: TemplateId) -> bool {
+    fn find_nearer_recipient(
+        &self,
+        peer: NodeId,
+        template_id: TemplateId,
+        mode: PullMode,
+    ) -> Option<NodeId> {
+        let PullMode::Redirectable(position) = mode else {
+            return None;
+        };
+        let own_position = self.env.peers.as_ref()?.neighbors.get_position();
+        let now_s = self.env.get_uptime_s();
+        (self.recipients.lock()).redirect_request(
+            template_id,
+            (peer, position),
+            &own_position,
+            now_s,
+        )
+    }
+
+    /// Pulls an advertised text for another box. Returns `false` if that must ask elsewhere.
+    fn start_relay(self: &Arc<Self>, template_id: TemplateId) -> bool {
         let advertisement = self.advertisements.get_index().find_by_id(template_id);
         let this = self.clone();
         let relay = async move {
@@ -358,17 +439,11 @@ impl TextExchange {
                 this.env.get_uptime_s(),
             );
         };
-        let is_relayed = self.relays.list_keys().contains(&template_id)
+        self.relays.list_keys().contains(&template_id)
             || (advertisement.is_some()
                 && !self.templates.library().is_withdrawn(&template_id)
                 && !(self.relay_budget.lock()).is_exhausted(RELAY_LIMIT, self.env.get_uptime_s())
-                && self.relays.spawn(&self.env.platform, template_id, relay));
-        if is_relayed {
-            let mut waiting_peers = self.waiting_peers.lock();
-            let peers = waiting_peers.entry(template_id).or_default();
-            peers.extend((peers.len() < MAX_WAITING_PEER_COUNT).then_some(peer));
-        }
-        is_relayed
+                && self.relays.spawn(&self.env.platform, template_id, relay))
     }
 
     /// Returns the chunk at `first_index`, and pushes the later ones of its window.
