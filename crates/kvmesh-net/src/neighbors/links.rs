@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::trace::Event;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::messages::{Message, decode, encode};
 use super::service::NeighborService;
@@ -82,6 +82,9 @@ impl NeighborService {
     /// Adds `peer` if there is a slot or a neighbor to replace. Returns whether it is a neighbor.
     pub(super) fn admit_neighbor(self: &Arc<Self>, peer: NodeId, uses_reserve: bool) -> bool {
         let mut state = self.state.lock();
+        if state.is_neighbor(&peer) {
+            state.link_times.insert(peer, Instant::now());
+        }
         if state.is_neighbor(&peer) || self.config.fixed_neighbors.is_some() {
             return state.is_neighbor(&peer);
         }
@@ -93,6 +96,7 @@ impl NeighborService {
         }
         table.neighbors.insert(peer);
         state.distance_recipients.insert(peer);
+        state.link_times.insert(peer, Instant::now());
         state.send_change(NeighborChange::Added(peer));
         if let LinkDecision::Replace(replaced) = admission {
             self.remove_neighbor_locked(&mut state, &replaced);
@@ -120,7 +124,7 @@ impl NeighborService {
 
     /// Until the peer learns of it, its catalog of this box goes stale unnoticed. If every call
     /// fails, `confirm_neighbor` repeats it when the peer next sends something.
-    fn send_unlink(self: &Arc<Self>, peer: NodeId) {
+    pub(super) fn send_unlink(self: &Arc<Self>, peer: NodeId) {
         let service = self.clone();
         self.platform.spawn(async move {
             let is_obsolete =
@@ -168,6 +172,7 @@ impl NeighborService {
     pub(super) fn remove_neighbor_locked(&self, state: &mut State, peer: &NodeId) {
         if self.config.fixed_neighbors.is_none() && state.saved.table.neighbors.remove(peer) {
             state.ping_times.remove(peer);
+            state.link_times.remove(peer);
             state.goodput_history.remove_peer(peer);
             state.neighbor_distances.remove(peer);
             state.distance_recipients.remove(peer);

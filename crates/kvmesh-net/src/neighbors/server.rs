@@ -8,7 +8,7 @@ use tokio::time::Instant;
 
 use super::messages::{MAX_LISTED_PEERS, Message, PeerList, decode, encode, get_id_prefix};
 use super::service::NeighborService;
-use crate::transport::Datagram;
+use crate::transport::{Datagram, MAX_DATAGRAM_DELAY};
 
 impl NeighborService {
     pub(super) async fn answer_messages(self: Arc<Self>, mut datagrams: mpsc::Receiver<Datagram>) {
@@ -69,7 +69,13 @@ impl NeighborService {
                 state.proposals.remove(&peer);
                 if state.is_neighbor(&peer) {
                     state.saved.table.record_refusal(&peer);
+                    let link_time = state.link_times.get(&peer).copied();
                     self.remove_neighbor_locked(&mut state, &peer);
+                    drop(state);
+                    // The peer may have sent it before that link, and still list this box.
+                    if link_time.is_some_and(|time| time.elapsed() < MAX_DATAGRAM_DELAY) {
+                        self.send_unlink(peer);
+                    }
                 }
             }
             Message::Ping => {

@@ -35,6 +35,8 @@ pub struct State {
     pub shared_loss: SharedLoss,
     /// When each neighbor last pinged this box.
     pub ping_times: BTreeMap<NodeId, Instant>,
+    /// When the relation with each neighbor was last agreed.
+    pub link_times: BTreeMap<NodeId, Instant>,
     /// When any neighbor last answered a ping or a summary.
     pub response_time: Option<Instant>,
     pub goodput_history: GoodputHistory,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kvmesh_core::digest::Fingerprint;
+use kvmesh_net::transport::Service;
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -305,5 +306,30 @@ fn joiner_without_a_search_links_to_a_near_member() {
         let has_neighbor = || !cluster.list_neighbors(12).is_empty();
         (cluster.wait_until(FIRST_NEIGHBOR_TIMEOUT_S, has_neighbor)).await;
         assert_eq!(cluster.list_neighbors(12), [7]);
+    });
+}
+
+/// The peer sent it before the link, and still lists the receiver (P170).
+#[test]
+fn unlink_that_arrives_after_a_new_link_leaves_no_asymmetric_pair() {
+    const ENCODED_UNLINK: &[u8] = &[1, 3];
+    run_simulation(async {
+        let config = LinkConfig {
+            loss: 0.0,
+            ..LinkConfig::flat(13)
+        };
+        let mut cluster = start_all_but_last(config, 4).await;
+        cluster.start_nodes([12]).await;
+        let has_neighbor = || !cluster.list_neighbors(12).is_empty();
+        (cluster.wait_until(FIRST_NEIGHBOR_TIMEOUT_S, has_neighbor)).await;
+        let peer = cluster.list_neighbors(12)[0];
+        // Later summaries would show the asymmetry.
+        sleep_seconds(5).await;
+        assert!(cluster.list_neighbors(peer).contains(&12));
+        let transport = cluster.nodes[12].mesh.transport();
+        transport.send(cluster.get_id(peer), Service::Neighbors, ENCODED_UNLINK);
+        sleep_seconds(1).await;
+        assert!(!cluster.list_neighbors(peer).contains(&12));
+        assert_eq!(cluster.list_asymmetric_pairs(), []);
     });
 }
