@@ -31,7 +31,20 @@ A neighbor used to replace a restarted box's summary, of which nearly every entr
 The checker counts a stale summary as part of the catalog, and still rejects any sent summary with a damaged block.
 `power-cut` (seed 1) with caches of 600 MB has no violation, and 7.3 % control airtime in its worst five minutes.
 
-**Open, at a physical limit.** A neighbor without a stale summary waits for the verification. In `faults-default-cache`, 30 wiped boxes start beside 70 restarted ones whose cards need 30 s for 600 MB.
-Seed 1 had 40 `catalog_delay` violations. The ten that the report lists were 0.3 to 4.7 s late, and all concerned old blocks. The two known-issue tests cut the power in the instant of their saves, and so show this case.
+## A third box's copy
 
-**Rejected.** A box could send its saved summary to such a neighbor, or point it to a third box that has one. Either announces blocks that it has not verified.
+A neighbor without a stale summary still waited for the verification. In `faults-default-cache`, 30 wiped boxes start beside 70 restarted ones whose cards need 30 s for 600 MB.
+Seeds 1 and 101 had 3 to 40 `catalog_delay` violations, by build, all of old blocks and up to 4.7 s late. In fuzz seed 40172, both boxes had lost power 13 s after a save,
+so the receiver's file lacked the block, and the holder's card needed 33 s to reach it.
+
+A box that has had only partial summaries of a neighbor for 8 s now asks its other neighbors, one at a time, for their stale summary of it.
+It asks only those that have sent no partial summary themselves, so a power cut of the building causes almost no requests.
+Test: `restarted_box_copies_the_stale_summary_of_a_verifying_neighbor_from_a_third_box`.
+
+This was first rejected, as an announcement of unverified blocks. But the restarted box announces nothing: the receiver gets the stale entries that its other neighbors hold anyway, and a damaged block is a miss.
+A dishonest third box can cause misses of that one neighbor until its complete summary arrives.
+
+**Rejected.** The restarted box could send its own saved summary, which would advertise blocks that it may be unable to serve. Or it could refuse new neighbors until it has verified, which would pass the check and help nobody.
+
+**Open, at a physical limit.** No box has a summary of the blocks that were saved in the last five to ten minutes before a power cut of the whole building. Those are verified first, so this matters only if they take the card over 50 s.
+The two known-issue tests cut the power in the instant of their saves, and so show this case.

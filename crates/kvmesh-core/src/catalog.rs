@@ -265,20 +265,28 @@ impl Catalog {
         Ok(&self.summaries[&neighbor].filter)
     }
 
-    /// Adds a summary that this box held before its own restart, unless it has a complete one.
+    /// Adds a summary from this box's flash or from a third box, unless it has a complete or a later one.
     pub fn insert_stale_summary(
         &mut self,
         neighbor: NodeId,
         version: SummaryVersion,
         filter: BloomFilter,
     ) {
-        if (self.summaries.get(&neighbor)).is_none_or(|held| held.is_partial) {
+        let is_earlier = |held: &HeldSummary| {
+            held.version.incarnation == version.incarnation
+                && held.version.sequence < version.sequence
+        };
+        if (self.summaries.get(&neighbor)).is_none_or(|held| held.is_partial)
+            && self.stale_summaries.get(&neighbor).is_none_or(is_earlier)
+            && filter.byte_count() <= MAX_FILTER_BYTES
+        {
             self.change_count += 1;
-            self.stale_summaries.entry(neighbor).or_insert(HeldSummary {
+            let summary = HeldSummary {
                 version,
                 filter,
                 is_partial: false,
-            });
+            };
+            self.stale_summaries.insert(neighbor, summary);
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod exchange;
 mod messages;
+mod stale;
 mod state;
 mod storage;
 mod task;

@@ -28,6 +28,9 @@ struct NeighborState {
     stale_version: Option<SummaryVersion>,
     /// A request has had no response, so the neighbor may wrongly count an update as delivered.
     has_unanswered_request: bool,
+    /// Whether this process has received a complete summary of the neighbor, and a partial one.
+    had_complete_summary: bool,
+    had_partial_summary: bool,
     last_answered_id: Option<RequestId>,
     /// The request whose update is arriving, and the parts so far.
     arriving_id: Option<RequestId>,
@@ -91,13 +94,40 @@ impl SyncState {
         settled_summary: Option<SettledSummary>,
     ) {
         for (id, version, filter) in summaries {
-            if self.neighbors.contains_key(&id) {
-                let stale_version = self.get_stale_version(&id);
-                self.catalog.insert_stale_summary(id, version, filter);
-                self.report_stale_summary(id, stale_version);
-            }
+            self.insert_stale_summary(id, version, filter);
         }
         self.settled_summary = settled_summary.filter(|_| self.local.is_partial());
+    }
+
+    pub fn insert_stale_summary(
+        &mut self,
+        id: NodeId,
+        version: SummaryVersion,
+        filter: BloomFilter,
+    ) {
+        if self.neighbors.contains_key(&id) {
+            let stale_version = self.get_stale_version(&id);
+            self.catalog.insert_stale_summary(id, version, filter);
+            self.report_stale_summary(id, stale_version);
+        }
+    }
+
+    /// Omits one from flash, which may lack the last minutes' blocks.
+    pub fn get_recent_stale_summary(&self, id: &NodeId) -> Option<(SummaryVersion, &BloomFilter)> {
+        (self.neighbors.get(id)?.had_complete_summary).then_some(())?;
+        self.catalog.get_stale_summary(id)
+    }
+
+    /// Whether this process has received only partial summaries of `id`.
+    pub fn lacks_complete_summary(&self, id: &NodeId) -> bool {
+        (self.neighbors.get(id))
+            .is_some_and(|neighbor| neighbor.had_partial_summary && !neighbor.had_complete_summary)
+    }
+
+    /// Whether `id` has given no sign of a restart, which would have cost it its recent stale summaries.
+    pub fn has_kept_running(&self, id: &NodeId) -> bool {
+        (self.neighbors.get(id))
+            .is_some_and(|neighbor| neighbor.had_complete_summary && !neighbor.had_partial_summary)
     }
 
     /// Returns whether the set of keys changed.
@@ -256,10 +286,13 @@ impl SyncState {
     /// A rejected update needs no handling: the sender learns the version held and sends another.
     fn apply_update(&mut self, neighbor: NodeId, update: Option<SummaryUpdate>) {
         let stale_version = self.get_stale_version(&neighbor);
+        let is_partial = update.as_ref().is_some_and(|update| update.is_partial);
         if let Some(update) = update
-            && self.neighbors.contains_key(&neighbor)
+            && let Some(state) = self.neighbors.get_mut(&neighbor)
             && let Ok(summary) = self.catalog.apply_update(neighbor, update)
         {
+            state.had_complete_summary |= !is_partial;
+            state.had_partial_summary |= is_partial;
             let summary = summary.clone();
             // In this order, a block that the catalog keeps is in the trace's copy throughout.
             let has_stale_summary = self.get_stale_version(&neighbor).is_some();

@@ -15,7 +15,7 @@ use kvmesh_core::catalog::Incarnation;
 use kvmesh_core::identity::NodeId;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::neighbors::{NeighborChange, Neighbors};
-use kvmesh_net::transport::{Datagram, SendPermit, Service};
+use kvmesh_net::transport::{Datagram, MAX_DATAGRAM_DELAY, SendPermit, Service};
 use kvmesh_platform::Platform;
 use kvmesh_platform::timing::{advance_deadline, take_expired};
 use kvmesh_store::StoreChange;
@@ -28,6 +28,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::exchange::Requester;
 use super::messages::{Request, RequestId, Response, decode};
+use super::stale::{StaleRequest, copy_stale_summary};
 use super::state::SyncState;
 
 /// Lets a template's blocks, and the evictions that they cause, share one delta.
@@ -55,9 +56,6 @@ const MAX_DEFERRAL_JITTER: Duration = Duration::from_secs(600);
 const PING_FOLLOW_UP_DELAY: Duration = Duration::from_secs(1);
 /// One to two times this after another neighbor's ping, when the sweeps of a heal have ended.
 const SILENCE_FOLLOW_UP_DELAY: Duration = Duration::from_secs(6);
-/// For this long after a start, a datagram from or to the previous process may still arrive. The
-/// response to such a request is discarded, and such a snapshot replaces a newer one.
-const MAX_DATAGRAM_DELAY: Duration = Duration::from_secs(10);
 /// A skipped first exchange is made up after one to two times this, when the load of a power cut
 /// has passed, in case the neighbor's request was such a datagram.
 const CONFIRMATION_DELAY: Duration = Duration::from_secs(40);
@@ -87,6 +85,8 @@ struct Schedule {
     earliest_time: Option<Instant>,
     /// Exchanges started since the last publication.
     exchange_count: u32,
+    /// Dropping it ends the requests for the neighbor's stale summary.
+    stale_cancellation: Option<DropGuard>,
 }
 
 impl Schedule {
@@ -385,22 +385,42 @@ impl SyncTask {
             schedule.has_other_recent_incarnation(update.version.incarnation)
         });
         self.state.lock().handle_response(id, response);
+        self.request_stale_summary(id);
         if may_be_obsolete {
             self.state.lock().require_exchange(&id);
         }
         self.schedule_exchange(id, Duration::ZERO);
     }
 
+    /// Does so at most once per neighbor, and only if it is needed.
+    fn request_stale_summary(&mut self, id: NodeId) {
+        let schedule = self.schedules.entry(id).or_default();
+        if schedule.stale_cancellation.is_none() && self.state.lock().lacks_complete_summary(&id) {
+            let token = CancellationToken::new();
+            schedule.stale_cancellation = Some(token.clone().drop_guard());
+            let transport = self.mesh.transport().clone();
+            let copy =
+                copy_stale_summary(id, self.state.clone(), self.neighbors.clone(), transport);
+            (self.platform).spawn(token.run_until_cancelled_owned(copy).map(drop));
+        }
+    }
+
     fn handle_datagram(&mut self, datagram: Datagram) {
         let id = datagram.peer;
-        let (Some(responder), Some(request)) =
-            (datagram.responder, decode::<Request>(&datagram.payload))
-        else {
+        let Some(responder) = datagram.responder else {
             return;
         };
-        if !self.neighbors.confirm_neighbor(&id) {
+        if let Some(request) = StaleRequest::decode(&datagram.payload) {
+            if self.neighbors.confirm_neighbor(&id) {
+                let response = request.create_response(&self.state.lock());
+                responder.respond(&response);
+            }
             return;
         }
+        let request = decode::<Request>(&datagram.payload);
+        let Some(request) = request.filter(|_| self.neighbors.confirm_neighbor(&id)) else {
+            return;
+        };
         let schedule = self.schedules.entry(id).or_default();
         if (schedule.last_answer).is_some_and(|(request_id, offset, time)| {
             (request_id, offset) == (request.id, request.offset)
@@ -409,6 +429,7 @@ impl SyncTask {
             return;
         }
         let incarnation = self.state.lock().local.version().incarnation;
+        // The response to such a request is discarded, and such a snapshot replaces a newer one.
         let is_for_previous_process = self.start_time.elapsed() < MAX_DATAGRAM_DELAY
             && (request.held_versions.current())
                 .is_some_and(|version| version.incarnation != incarnation);
@@ -431,6 +452,7 @@ impl SyncTask {
             return;
         };
         responder.respond(&response);
+        self.request_stale_summary(id);
         if may_be_obsolete {
             self.state.lock().require_exchange(&id);
         }

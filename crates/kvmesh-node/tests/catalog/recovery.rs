@@ -324,3 +324,32 @@ fn catalog_recovers_from_the_replayed_summary_of_an_earlier_process() {
         (cluster.wait_until(90, || cluster.is_in_catalog(1, 0, &key))).await;
     });
 }
+
+/// The holder needs 50 s to verify its blocks (P6).
+#[test]
+fn restarted_box_copies_the_stale_summary_of_a_verifying_neighbor_from_a_third_box() {
+    const HOLDER: usize = 1;
+    const RECEIVER: usize = 2;
+    for has_saved_catalog in [false, true] {
+        run_simulation(async {
+            let mut cluster = Cluster::start(LinkConfig::flat(4), 3).await;
+            let mut keys = cluster.save_blocks(HOLDER, 0..1, None).await;
+            sleep_seconds(400).await;
+            keys.extend(cluster.save_blocks(HOLDER, 1..1000, None).await);
+            sleep_seconds(PROMISED_DELAY_S).await;
+            cluster.network.power_off_node(RECEIVER);
+            if !has_saved_catalog {
+                let disk = cluster.network.get_disk(RECEIVER);
+                disk.delete_files("state/catalog");
+            }
+            cluster.network.get_disk(HOLDER).set_faults(DiskFaults {
+                latency: Duration::from_millis(50),
+                ..DiskFaults::default()
+            });
+            cluster.start_nodes([HOLDER, RECEIVER]).await;
+            let has_all_keys =
+                || (keys.iter()).all(|key| cluster.is_in_catalog(RECEIVER, HOLDER, key));
+            cluster.wait_until(PROMISED_DELAY_S, has_all_keys).await;
+        });
+    }
+}
