@@ -140,12 +140,17 @@ def main() -> None:
     with (
         tempfile.TemporaryDirectory() as directory,
         run_mesh(
-            arguments.binary_directory, Path(directory), "--nodes=4", "--link-mbps=1000", model_path=DEFAULT_MODEL_PATH
+            arguments.binary_directory,
+            Path(directory),
+            "--nodes=4",
+            "--link-mbps=1000",
+            f"--context-tokens={arguments.context_tokens}",
+            model_path=DEFAULT_MODEL_PATH,
         ) as [*holders, node],
         ThreadPoolExecutor() as executor,
     ):
         context_tokens, thread_count = arguments.context_tokens, arguments.thread_count
-        settings = {"context_tokens": context_tokens, "state_format": arguments.state_format}
+        settings = {"state_format": arguments.state_format}
         add_revisions([*holders, node], Path(directory), arguments.record_mb * 1_000_000)
         for holder in holders:
             configure_node(holder, **settings, thread_count=max(1, thread_count // 2))
