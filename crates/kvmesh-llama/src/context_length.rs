@@ -11,7 +11,7 @@ pub const MIN_DEFAULT_CONTEXT_TOKENS: usize = 4096;
 const LONG_DEFAULT_CONTEXT_TOKENS: [usize; 2] = [12_288, 8192];
 /// What a box needs besides the weights and the context's state if all its buffers are full, as
 /// `python3 -m bench measure memory` prints it.
-const BUFFER_BYTES: u64 = 330_000_000;
+const BUFFER_BYTES: u64 = 275_000_000;
 /// The same with the smaller buffers of a box with 512 MB.
 const MIN_BUFFER_BYTES: u64 = 100_000_000;
 /// For the operating system and the page cache.
