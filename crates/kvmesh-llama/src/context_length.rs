@@ -134,13 +134,16 @@ mod tests {
     #[test]
     fn context_is_long_only_if_the_memory_holds_it() {
         let (small_model, large_model) = ((145_000_000, 23_040), (386_000_000, 40_960));
+        let default_model = (246_016_288, 15_232);
         for ((weight_bytes, token_bytes), memory_mib, expected) in [
             (small_model, 0, 4096),
             (small_model, 512, 4096),
             // What Linux reports on a box with 1 GB.
-            (small_model, 906, 8192),
+            (small_model, 906, 12_288),
+            (default_model, 906, 12_288),
+            (default_model, 860, 8192),
             (large_model, 1024, 4096),
-            (large_model, 1536, 8192),
+            (large_model, 1400, 8192),
             (large_model, 1846, 12_288),
         ] {
             let actual = select_context_tokens(weight_bytes, token_bytes, memory_mib << 20);
