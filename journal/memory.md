@@ -52,3 +52,9 @@ box's TTFT low, and a fetch adds 24 MB. So 480 MB would need both the trimming a
   took 255 s instead of 180 (simulator). The front now goes to the memory tier, and the prompt takes 187 s.
 - My first version read the memory size with the `sysinfo` crate. That reads `/proc/meminfo`, which the package's `ProcSubset=pid` hides,
   so every installed box would have kept 4,096. It now uses the system call.
+
+## 12,288 tokens with 1 GB
+
+Open WebUI's first prompt has 7,650 tokens with granite-4.0-350m, so a context of 8,192 refused its fifth message. The rule still assumed the 330 MB of buffers that 0.7.0 had measured.
+`python3 -m bench measure memory --memory-mb 950 --context-tokens 12288` gave peaks of 329 MB after the start, 588 after a full context, 677 after three fetches, and 707 after the bursts (one run; 44 MB are the program's own pages).
+That is 274 MB beside the weights and the state, and leaves a quarter of the 950 MB that Linux reports. Smaller buffers for this size of box were the alternative, and are not needed.
