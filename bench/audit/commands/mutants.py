@@ -111,18 +111,39 @@ BUGS = [
         "IS_MUTATED || ORIGINAL",
     ),
     Bug(
-        "a change confirmed before peers save it",
+        "a revocation confirmed before peers save it",
         "confirmed_change",
         "kvmesh-net/src/mesh/server.rs",
         "!state.unsaved_ids.contains(id)",
         "(IS_MUTATED || ORIGINAL)",
     ),
     Bug(
+        "an entry confirmed before peers save it",
+        "confirmed_change",
+        "kvmesh-net/src/log/store_server.rs",
+        "!self.unsaved_ids.contains(id)",
+        "(IS_MUTATED || ORIGINAL)",
+    ),
+    Bug(
+        "an entry confirmed without its text",
+        "confirmed_change",
+        "kvmesh-net/src/log/store_server.rs",
+        "let is_stored = match",
+        "let blobless_ids = if IS_MUTATED { std::slice::from_ref(id) } else { blobless_ids }; ORIGINAL",
+    ),
+    Bug(
+        "a box is current from its start",
+        "current_template",
+        "kvmesh-log/src/currency.rs",
+        "currency: Currency::Starting",
+        "currency: if IS_MUTATED { Currency::Current } else { Currency::Starting }",
+    ),
+    Bug(
         "templates not loaded after a restart",
         "surviving_change",
-        "kvmesh-records/src/storage.rs",
-        "records.extend(storage.seed_members.0.iter().cloned());",
-        "ORIGINAL records.retain(|record| !(record.header.key.topic == crate::Topic::Template && IS_MUTATED));",
+        "kvmesh-net/src/log/replica.rs",
+        "self.register.restore(entry);",
+        "if !(matches!(entry.body().key, kvmesh_log::Key::Template(_)) && IS_MUTATED) { ORIGINAL }",
     ),
     Bug(
         "a revoked box is still admitted",
@@ -283,7 +304,11 @@ def main() -> int:
     parser.add_argument("--seed-count", type=int, default=40, help="seeds per bug (default: %(default)s)")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="seeds to run at once")
     parser.add_argument("--build-directory", type=Path, help="kept afterwards, for a faster next build")
+    parser.add_argument("--name-pattern", default="", help="a regular expression that selects bugs (default: all)")
     arguments = parser.parse_args()
+    bugs = [bug for bug in BUGS if re.search(arguments.name_pattern, bug.name)]
+    if not bugs:
+        parser.error(f"--name-pattern {arguments.name_pattern!r} matches no bug")
     with tempfile.TemporaryDirectory() as temporary_directory:
         lab = build_lab((arguments.build_directory or Path(temporary_directory)).resolve())
         baseline = find_failures(lab, "", arguments.seed_count, arguments.jobs)
@@ -291,7 +316,7 @@ def main() -> int:
         print(f"| Mutant | Reported as | Seeds of {arguments.seed_count} | Saved cases | Also as |")
         print("| --- " * 5 + "|")
         missed_count = 0
-        for bug in BUGS:
+        for bug in bugs:
             failures = find_failures(lab, bug.name, arguments.seed_count, arguments.jobs) - baseline
             names = [name for name, kind in failures if kind == bug.expected_kind]
             seed_count = sum(name.isdigit() for name in names)
