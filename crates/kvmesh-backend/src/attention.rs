@@ -467,17 +467,28 @@ impl Segment<'_> {
             }
             *max = reduce_lanes!(*max, max);
         }
-        for (token, (channels, _)) in queries.iter().enumerate() {
+        let group_count = queries[0].0.len();
+        let mut value_scales = [&Line::ZERO; SEGMENT_SLICES];
+        for (scales, head) in value_scales.iter_mut().zip(self.heads) {
+            *scales = &head[group_count * GROUP_LINES];
+        }
+        for token in 0..queries.len() {
             let (max, mut sum) = (maxima[token], simd.splat(0.0));
-            let scores = &mut scratch.scores[token][..self.heads.len()];
-            for (lanes, head) in scores.iter_mut().zip(self.heads) {
-                let probability = compute_exp2(simd, COARSE_EXP2, simd.load(lanes) - max);
-                sum = sum + probability;
-                *lanes =
-                    (probability * simd.load_line(&head[channels.len() * GROUP_LINES])).to_lanes();
+            let scores = scratch.scores[token][..self.heads.len()].as_chunks_mut::<GROUP_SLICES>();
+            for (scores, scales) in scores
+                .0
+                .iter_mut()
+                .zip(value_scales.as_chunks::<GROUP_SLICES>().0)
+            {
+                unroll!(run < GROUP_SLICES, {
+                    let exponent = simd.load(&scores[run]) - max;
+                    let probability = compute_exp2(simd, COARSE_EXP2, exponent);
+                    sum = sum + probability;
+                    scores[run] = (probability * simd.load_line(scales[run])).to_lanes();
+                });
             }
             let summary =
-                &mut scratch.partials[token][channels.len() * (GROUP_CHANNELS / LANE_COUNT)..];
+                &mut scratch.partials[token][group_count * (GROUP_CHANNELS / LANE_COUNT)..];
             summary[0] = reduce_lanes!(sum, add).to_lanes();
             summary[1] = max.to_lanes();
         }

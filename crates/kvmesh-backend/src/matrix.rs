@@ -351,14 +351,22 @@ fn multiply_panels<S: Simd, const FORMAT: usize, const PANELS: usize, const TOKE
             if format.has_run_scales() {
                 sums = zeros;
             }
-            simd.add_products(
-                &mut sums,
-                encoding,
-                #[inline(always)]
-                |panel, quad| format.load_quad(simd, &planes[panel * plane_count..], run, quad),
-                inputs,
-                run,
-            );
+            let runs = match encoding == Encoding::Small && !format.has_run_scales() {
+                true => 0..2 * run,
+                false => run..run + 1,
+            };
+            if !runs.is_empty() {
+                simd.add_run_products(
+                    &mut sums,
+                    encoding,
+                    #[inline(always)]
+                    |panel, run, quad| {
+                        format.load_quad(simd, &planes[panel * plane_count..], run, quad)
+                    },
+                    inputs,
+                    runs,
+                );
+            }
             if run == 1 || format.has_run_scales() {
                 unroll!(panel < PANELS, {
                     let (scale, offset) =

@@ -2,7 +2,7 @@
 
 use std::arch::aarch64::*;
 use std::arch::asm;
-use std::ops::{Add, Div, Mul, Sub};
+use std::ops::{Add, Div, Mul, Range, Sub};
 
 use bytemuck::cast;
 
@@ -122,30 +122,38 @@ impl<const HAS_SDOT: bool> Simd for Neon<HAS_SDOT> {
 
     /// Every encoding is a signed byte here.
     #[inline(always)]
-    fn add_products<const RUNS: usize, const PANELS: usize, const TOKENS: usize>(
+    fn add_run_products<const RUNS: usize, const PANELS: usize, const TOKENS: usize>(
         self,
         sums: &mut [[NeonVector; PANELS]; TOKENS],
         _: Encoding,
-        load_quad: impl Fn(usize, usize) -> NeonVector,
+        load_quad: impl Fn(usize, usize, usize) -> NeonVector,
         inputs: [&Input<RUNS>; TOKENS],
-        run: usize,
+        runs: Range<usize>,
     ) {
         unroll!(panel < PANELS, {
             unroll!(register < 4, {
-                let mut codes = [self.splat(0.0).0[0]; 4];
-                unroll!(quad < 4, {
-                    codes[quad] = load_quad(panel, quad).0[register]
+                let mut pair_sums: [[int16x8_t; 2]; TOKENS] = [cast([0_i16; 16]); TOKENS];
+                unroll!(offset < runs.end - runs.start, {
+                    let (run, mut codes) = (runs.start + offset, [self.splat(0.0).0[0]; 4]);
+                    unroll!(quad < 4, {
+                        codes[quad] = load_quad(panel, run, quad).0[register]
+                    });
+                    for token in 0..TOKENS {
+                        let sum = &mut sums[token][panel].0[register];
+                        let input = cast(inputs[token].runs[run]);
+                        if HAS_SDOT {
+                            // SAFETY: `detect` has checked the feature.
+                            *sum = unsafe { add_dot_products(*sum, codes, input) };
+                            continue;
+                        }
+                        let [low, high] = add_widening_products(pair_sums[token], codes, input);
+                        pair_sums[token] = [low, high];
+                        if run + 1 == runs.end {
+                            // SAFETY: every aarch64 CPU has NEON.
+                            *sum = unsafe { cast(vpadalq_s16(cast(*sum), vpaddq_s16(low, high))) };
+                        }
+                    }
                 });
-                for token in 0..TOKENS {
-                    let sum = &mut sums[token][panel].0[register];
-                    let input = cast(inputs[token].runs[run]);
-                    *sum = if HAS_SDOT {
-                        // SAFETY: `detect` has checked the feature.
-                        unsafe { add_dot_products(*sum, codes, input) }
-                    } else {
-                        add_widening_products(*sum, codes, input)
-                    };
-                }
             });
         });
     }
@@ -182,13 +190,13 @@ fn add_dot_products(
     sum
 }
 
-/// A 16-bit lane accumulates at most one set of `Input`, whose bound excludes overflow.
+/// A 16-bit lane accumulates half a set of each run, whose bound excludes overflow.
 #[inline(always)]
 fn add_widening_products(
-    sum: float32x4_t,
+    [mut low, mut high]: [int16x8_t; 2],
     codes: [float32x4_t; 4],
     input: int32x4_t,
-) -> float32x4_t {
+) -> [int16x8_t; 2] {
     // SAFETY: every aarch64 CPU has NEON.
     unsafe {
         let columns: [int8x16_t; 4] = cast([
@@ -197,12 +205,11 @@ fn add_widening_products(
             vdupq_laneq_s32::<2>(input),
             vdupq_laneq_s32::<3>(input),
         ]);
-        let (mut low, mut high) = (vdupq_n_s16(0), vdupq_n_s16(0));
         unroll!(quad < 4, {
             let codes = cast(codes[quad]);
             low = vmlal_s8(low, vget_low_s8(codes), vget_low_s8(columns[quad]));
             high = vmlal_high_s8(high, codes, columns[quad]);
         });
-        cast(vpadalq_s16(cast(sum), vpaddq_s16(low, high)))
+        [low, high]
     }
 }

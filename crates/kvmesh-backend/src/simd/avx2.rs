@@ -1,7 +1,7 @@
 //! x86-64 with AVX2, FMA and F16C, and its extension AVX-VNNI, as in an Intel N100.
 
 use std::arch::x86_64::*;
-use std::ops::{Add, Div, Mul, Sub};
+use std::ops::{Add, Div, Mul, Range, Sub};
 
 use super::vnni::{add_dot_products, compute_corrections};
 use super::{Encoding, LANE_COUNT, Lanes, Line, Simd, Vector};
@@ -153,15 +153,15 @@ impl<const HAS_VNNI: bool> Simd for Avx2<HAS_VNNI> {
         Avx2Vector(unsafe { [_mm256_cvtph_ps(low), _mm256_cvtph_ps(high)] })
     }
 
-    /// Without VNNI, each 16-bit lane accumulates one set of `Input`, whose bounds exclude saturation and overflow.
+    /// Without VNNI, each 16-bit lane accumulates one set of each run, whose bounds exclude saturation and overflow.
     #[inline(always)]
-    fn add_products<const RUNS: usize, const PANELS: usize, const TOKENS: usize>(
+    fn add_run_products<const RUNS: usize, const PANELS: usize, const TOKENS: usize>(
         self,
         sums: &mut [[Avx2Vector; PANELS]; TOKENS],
         encoding: Encoding,
-        load_quad: impl Fn(usize, usize) -> Avx2Vector,
+        load_quad: impl Fn(usize, usize, usize) -> Avx2Vector,
         inputs: [&Input<RUNS>; TOKENS],
-        run: usize,
+        runs: Range<usize>,
     ) {
         if HAS_VNNI {
             return add_dot_products(
@@ -170,7 +170,7 @@ impl<const HAS_VNNI: bool> Simd for Avx2<HAS_VNNI> {
                 encoding,
                 load_quad,
                 inputs,
-                run,
+                runs,
                 #[inline(always)]
                 |mut sum, unsigned, signed| {
                     for half in 0..2 {
@@ -189,8 +189,8 @@ impl<const HAS_VNNI: bool> Simd for Avx2<HAS_VNNI> {
         unsafe {
             unroll!(panel < PANELS, {
                 let mut set_sums = [[_mm256_setzero_si256(); 2]; TOKENS];
-                unroll!(quad < 4, {
-                    let codes = load_quad(panel, quad).0;
+                unroll_quads!(run in runs, quad, {
+                    let codes = load_quad(panel, run, quad).0;
                     for token in 0..TOKENS {
                         let input = _mm256_set1_epi32(inputs[token].get_quad(run, quad));
                         if quad == 0 && encoding == Encoding::Biased {

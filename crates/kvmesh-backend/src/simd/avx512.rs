@@ -1,7 +1,7 @@
 //! x86-64 with AVX-512 and VNNI.
 
 use std::arch::x86_64::*;
-use std::ops::{Add, Div, Mul, Sub};
+use std::ops::{Add, Div, Mul, Range, Sub};
 
 use super::vnni::{add_dot_products, compute_corrections};
 use super::{Encoding, LANE_COUNT, Lanes, Line, Simd, Vector};
@@ -111,13 +111,13 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
-    fn add_products<const RUNS: usize, const PANELS: usize, const TOKENS: usize>(
+    fn add_run_products<const RUNS: usize, const PANELS: usize, const TOKENS: usize>(
         self,
         sums: &mut [[Avx512Vector; PANELS]; TOKENS],
         encoding: Encoding,
-        load_quad: impl Fn(usize, usize) -> Avx512Vector,
+        load_quad: impl Fn(usize, usize, usize) -> Avx512Vector,
         inputs: [&Input<RUNS>; TOKENS],
-        run: usize,
+        runs: Range<usize>,
     ) {
         add_dot_products(
             self,
@@ -125,7 +125,7 @@ impl Simd for Avx512 {
             encoding,
             load_quad,
             inputs,
-            run,
+            runs,
             #[inline(always)]
             |sum, unsigned, signed| {
                 let (unsigned, signed) = (as_integers(unsigned.0[0]), as_integers(signed.0[0]));

@@ -9,6 +9,16 @@ macro_rules! unroll {
     )*};
 }
 
+/// An unrolled loop over the 4 quads of each of `$runs`.
+macro_rules! unroll_quads {
+    ($run:ident in $runs:expr, $quad:ident, $body:block) => {
+        unroll!(offset < $runs.end - $runs.start, {
+            let $run = $runs.start + offset;
+            unroll!($quad < 4, $body);
+        })
+    };
+}
+
 /// Evaluates `$body` in a function of its own, which is compiled for the instruction set `$simd`.
 macro_rules! vectorize {
     ($simd:expr, $body:expr) => {
@@ -93,7 +103,7 @@ mod scalar;
 #[cfg(target_arch = "x86_64")]
 mod vnni;
 
-use std::ops::{Add, Div, Mul, Sub};
+use std::ops::{Add, Div, Mul, Range, Sub};
 
 use bytemuck::{Pod, Zeroable};
 
@@ -177,8 +187,21 @@ pub trait Simd: Copy + Send + Sync {
     fn splat(self, value: f32) -> Self::Vector;
     fn load_f16(self, bits: &[u16; LANE_COUNT]) -> Self::Vector;
 
-    /// Adds, as `i32`, the dot products of the 4 quads of each panel with run `run` of each input.
+    /// Adds, as `i32`, the dot products of each panel with `runs` of each input. `load_quad` receives
+    /// a panel, a run and one of its 4 quads. Only `Encoding::Small` allows two runs instead of one,
+    /// because their sets together still fit 16 bits.
     /// With `Encoding::Biased`, the sums are only right after all runs of the inputs.
+    fn add_run_products<const RUNS: usize, const PANELS: usize, const TOKENS: usize>(
+        self,
+        sums: &mut [[Self::Vector; PANELS]; TOKENS],
+        encoding: Encoding,
+        load_quad: impl Fn(usize, usize, usize) -> Self::Vector,
+        inputs: [&Input<RUNS>; TOKENS],
+        runs: Range<usize>,
+    );
+
+    /// The same for one run.
+    #[inline(always)]
     fn add_products<const RUNS: usize, const PANELS: usize, const TOKENS: usize>(
         self,
         sums: &mut [[Self::Vector; PANELS]; TOKENS],
@@ -186,7 +209,16 @@ pub trait Simd: Copy + Send + Sync {
         load_quad: impl Fn(usize, usize) -> Self::Vector,
         inputs: [&Input<RUNS>; TOKENS],
         run: usize,
-    );
+    ) {
+        self.add_run_products(
+            sums,
+            encoding,
+            #[inline(always)]
+            |panel, _, quad| load_quad(panel, quad),
+            inputs,
+            run..run + 1,
+        );
+    }
 
     /// Returns what `add_products` needs to cancel `BYTE_BIAS`, from the sums of each run's two sets.
     #[inline(always)]

@@ -1,7 +1,7 @@
 //! The specification of every other instruction set.
 
 use std::array::from_fn;
-use std::ops::{Add, Div, Mul, Sub};
+use std::ops::{Add, Div, Mul, Range, Sub};
 
 use half::f16;
 
@@ -117,19 +117,25 @@ impl Simd for Scalar {
         ScalarVector(bits.map(|bits| f16::from_bits(bits).to_f32()))
     }
 
-    fn add_products<const RUNS: usize, const PANELS: usize, const TOKENS: usize>(
+    fn add_run_products<const RUNS: usize, const PANELS: usize, const TOKENS: usize>(
         self,
         sums: &mut [[ScalarVector; PANELS]; TOKENS],
         encoding: Encoding,
-        load_quad: impl Fn(usize, usize) -> ScalarVector,
+        load_quad: impl Fn(usize, usize, usize) -> ScalarVector,
         inputs: [&Input<RUNS>; TOKENS],
-        run: usize,
+        runs: Range<usize>,
     ) {
         let bias = u8::from(encoding == Encoding::Biased) * BYTE_BIAS;
         for (sums, input) in sums.iter_mut().zip(inputs) {
             for (panel, sum) in sums.iter_mut().enumerate() {
-                for (quad, columns) in input.runs[run].as_chunks().0.iter().enumerate() {
-                    *sum = sum.add_integers(multiply_quad(load_quad(panel, quad), bias, columns));
+                for run in runs.clone() {
+                    for (quad, columns) in input.runs[run].as_chunks().0.iter().enumerate() {
+                        *sum = sum.add_integers(multiply_quad(
+                            load_quad(panel, run, quad),
+                            bias,
+                            columns,
+                        ));
+                    }
                 }
             }
         }
