@@ -15,6 +15,7 @@ mod tests;
 
 use bytes::Bytes;
 
+use crate::sparse::kernel::AnyKernel;
 pub use crate::tensors::CalibrationError;
 use crate::tensors::{TensorReader, reject_tensor};
 
@@ -63,9 +64,18 @@ impl Codec {
     }
 
     /// Disables the kernels for this CPU, for tests and benchmarks. No result changes.
-    pub fn with_portable_kernel(mut self) -> Self {
+    pub fn with_portable_kernel(self) -> Self {
+        self.with_kernel(AnyKernel::Portable)
+    }
+
+    /// Disables only AVX-512.
+    pub fn with_baseline_kernel(self) -> Self {
+        self.with_kernel(AnyKernel::detect_baseline())
+    }
+
+    fn with_kernel(mut self, kernel: AnyKernel) -> Self {
         if let Format::Sparse(codec) = &mut self.format {
-            codec.kernel = sparse::kernel::AnyKernel::Portable;
+            codec.kernel = kernel;
         }
         self
     }

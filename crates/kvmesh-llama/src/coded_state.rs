@@ -11,7 +11,7 @@ pub struct CodedState {
 
 impl CodedState {
     pub fn new(
-        mut codec: Codec,
+        codec: Codec,
         model: &Model,
         instruction_set: InstructionSet,
     ) -> Result<Self, String> {
@@ -20,9 +20,11 @@ impl CodedState {
         if !channel_counts.eq(vec![codec.channel_count(); codec.layer_count()]) {
             return Err("the calibration does not have the shape of the model's state".into());
         }
-        if instruction_set.name() == "scalar" {
-            codec = codec.with_portable_kernel();
-        }
+        let codec = match instruction_set.name() {
+            "scalar" => codec.with_portable_kernel(),
+            "avx2" | "avx-vnni" => codec.with_baseline_kernel(),
+            _ => codec,
+        };
         Ok(Self { codec })
     }
 

@@ -8,7 +8,6 @@
 //! that their tables lack; the `u32` states; and the `u16` words.
 
 use std::array::from_fn;
-use std::hint::black_box;
 
 use bytemuck::{cast_slice, pod_collect_to_vec, pod_read_unaligned};
 
@@ -43,6 +42,9 @@ pub type States = [Channel<u32>; INTERLEAVED_CHANNELS];
 /// By table and quantile: the frequency, the quantile's offset within its symbol, and the code.
 /// The first two have [`PRECISION`] bits each.
 pub type DecoderEntries = [u32; TABLE_COUNT * FREQUENCY_SUM];
+/// By table and symbol: the first quantile, above a frequency of 16 bits. A symbol without a
+/// frequency has the interval of the escape.
+pub type EncoderIntervals = [u32; TABLE_COUNT * SYMBOL_COUNT];
 
 /// `magnitudes` are the means of each token's absolute residuals, relative to their deviations.
 pub fn select_levels(magnitudes: Channel) -> Channel<u8> {
@@ -79,9 +81,7 @@ pub struct LayerCodes<'a> {
 
 pub struct SymbolTables {
     pub frequencies: Vec<[u16; SYMBOL_COUNT]>,
-    /// By table and symbol: the first quantile, above a frequency of 16 bits. A symbol without a
-    /// frequency has the interval of the escape.
-    intervals: Box<[u32; TABLE_COUNT * SYMBOL_COUNT]>,
+    intervals: Box<EncoderIntervals>,
     entries: Box<DecoderEntries>,
 }
 
@@ -113,7 +113,7 @@ impl SymbolTables {
     }
 
     #[inline(always)]
-    pub fn encode_record(&self, layers: &[LayerCodes]) -> Vec<u8> {
+    pub fn encode_record(&self, kernel: impl Kernel, layers: &[LayerCodes]) -> Vec<u8> {
         let mut states: States = [[MIN_STATE; SLICE_TOKENS]; INTERLEAVED_CHANNELS];
         // Both are in reverse order.
         let (mut words, mut escaped_codes) = (Vec::new(), Vec::new());
@@ -121,8 +121,8 @@ impl SymbolTables {
             let mut word_count = words.len();
             words.resize(word_count + SLICE_TOKENS * layer.codes.len(), 0);
             for (index, codes) in layer.codes.iter().enumerate().rev() {
-                let intervals =
-                    self.find_intervals(codes, layer.table_indexes[index], &layer.levels);
+                let indexes = locate_intervals(codes, layer.table_indexes[index], &layer.levels);
+                let intervals = kernel.gather_intervals(&self.intervals, indexes);
                 if intervals
                     .iter()
                     .fold(u32::MAX, |min, &interval| interval.min(min))
@@ -136,6 +136,7 @@ impl SymbolTables {
                     .first_chunk_mut()
                     .expect("each code has room");
                 word_count += push_symbols(
+                    kernel,
                     &mut states[index % INTERLEAVED_CHANNELS],
                     &intervals,
                     output,
@@ -153,30 +154,22 @@ impl SymbolTables {
         record.extend_from_slice(cast_slice(&words));
         record
     }
+}
 
-    #[inline(always)]
-    fn find_intervals(
-        &self,
-        codes: &Channel<i16>,
-        table_index: u8,
-        levels: &Channel<u8>,
-    ) -> Channel<u32> {
-        let (mut indexes, mut intervals) = ([0; SLICE_TOKENS], [0; SLICE_TOKENS]);
-        for token in 0..SLICE_TOKENS {
-            let offset = select_table(table_index, levels[token]) * SYMBOL_COUNT;
-            indexes[token] = (offset + convert_to_symbol(codes[token])) as u16;
-        }
-        // `black_box` keeps the scalar lookups apart from the vectorized loops.
-        for (interval, &index) in intervals.iter_mut().zip(black_box(&indexes)) {
-            *interval = self.intervals[usize::from(index) % self.intervals.len()];
-        }
-        black_box(intervals)
+#[inline(always)]
+fn locate_intervals(codes: &Channel<i16>, table_index: u8, levels: &Channel<u8>) -> Channel<u16> {
+    let mut indexes = [0; SLICE_TOKENS];
+    for token in 0..SLICE_TOKENS {
+        let offset = select_table(table_index, levels[token]) * SYMBOL_COUNT;
+        indexes[token] = (offset + convert_to_symbol(codes[token])) as u16;
     }
+    indexes
 }
 
 /// Returns the number of `words` that the states have emitted, from the last token to the first.
 #[inline(always)]
 fn push_symbols(
+    kernel: impl Kernel,
     states: &mut Channel<u32>,
     intervals: &Channel<u32>,
     words: &mut Channel<u16>,
@@ -196,17 +189,7 @@ fn push_symbols(
         states[token] = (state.wrapping_add(added_quantiles) as u32).wrapping_add(first_quantile);
         word_counts[token] = u32::from(is_full);
     }
-    let mut word_count = 0;
-    // No CPU could predict a branch here.
-    for (state, count) in black_box(&old_states)
-        .iter()
-        .zip(black_box(&word_counts))
-        .rev()
-    {
-        words[word_count % SLICE_TOKENS] = *state as u16;
-        word_count += *count as usize;
-    }
-    word_count
+    kernel.emit_words(old_states, word_counts, words)
 }
 
 /// The rANS decoder of one slice.

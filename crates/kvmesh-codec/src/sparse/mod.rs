@@ -108,7 +108,7 @@ impl<'a> Encoder<'a> {
         let record = run_with_kernel!(self.codec.kernel, |kernel| self
             .codec
             .tables
-            .encode_record(&self.layers));
+            .encode_record(kernel, &self.layers));
         [first_values.as_flattened(), &record].concat().into()
     }
 }

@@ -5,7 +5,11 @@
 mod arm;
 #[cfg(target_arch = "x86_64")]
 mod avx2;
+#[cfg(target_arch = "x86_64")]
+mod avx512;
 mod portable;
+
+use std::hint::black_box;
 
 #[cfg(target_arch = "aarch64")]
 pub use arm::Neon as Native;
@@ -15,7 +19,7 @@ pub use avx2::Avx2 as Native;
 pub use portable::Portable as Native;
 pub use portable::Portable;
 
-use super::entropy::{DecoderEntries, WordStream};
+use super::entropy::{DecoderEntries, EncoderIntervals, WordStream};
 use crate::{Channel, SLICE_TOKENS};
 
 /// The predictor has a dense block of weights for some pairs of groups.
@@ -98,17 +102,57 @@ pub trait Kernel: Copy {
     ) {
         Portable.decode_symbols(stream, entries, table_indexes, levels, codes);
     }
+
+    /// Each index wraps at the length of `intervals`.
+    #[inline(always)]
+    fn gather_intervals(self, intervals: &EncoderIntervals, indexes: Channel<u16>) -> Channel<u32> {
+        let mut output = [0; SLICE_TOKENS];
+        // `black_box` keeps the scalar lookups apart from the vectorized loops.
+        for (interval, &index) in output.iter_mut().zip(black_box(&indexes)) {
+            *interval = intervals[usize::from(index) % intervals.len()];
+        }
+        black_box(output)
+    }
+
+    /// Writes the low word of each state whose count is 1 instead of 0, from the last token to the
+    /// first, and returns their number. The other `words` are unspecified.
+    #[inline(always)]
+    fn emit_words(
+        self,
+        states: Channel<u32>,
+        counts: Channel<u32>,
+        words: &mut Channel<u16>,
+    ) -> usize {
+        let mut word_count = 0;
+        // No CPU could predict a branch here.
+        for (state, count) in black_box(&states).iter().zip(black_box(&counts)).rev() {
+            words[word_count % SLICE_TOKENS] = *state as u16;
+            word_count += *count as usize;
+        }
+        word_count
+    }
 }
 
 #[derive(Clone, Copy)]
 pub enum AnyKernel {
     Portable,
     Native(Native),
+    #[cfg(target_arch = "x86_64")]
+    Avx512(avx512::Avx512),
 }
 
 impl AnyKernel {
     /// Returns the fastest kernel of this CPU.
     pub fn detect() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(kernel) = Kernel::detect() {
+            return Self::Avx512(kernel);
+        }
+        Self::detect_baseline()
+    }
+
+    /// The same without AVX-512.
+    pub fn detect_baseline() -> Self {
         Native::detect().map_or(Self::Portable, Self::Native)
     }
 }
@@ -122,6 +166,11 @@ macro_rules! run_with_kernel {
                 $kernel.run_vectorized(|| $body)
             }
             $crate::sparse::kernel::AnyKernel::Native($kernel) => $kernel.run_vectorized(
+                #[inline(always)]
+                || $body,
+            ),
+            #[cfg(target_arch = "x86_64")]
+            $crate::sparse::kernel::AnyKernel::Avx512($kernel) => $kernel.run_vectorized(
                 #[inline(always)]
                 || $body,
             ),
