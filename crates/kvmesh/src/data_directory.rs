@@ -102,8 +102,9 @@ pub struct Endpoint {
     pub pid: u32,
     /// Proves that a client can read the data directory. It changes at every start.
     pub owner_token: String,
-    /// As it was when the server started.
-    pub model_file: Option<ModelFile>,
+    /// As they were when the server started. A split model has several.
+    #[serde(default)]
+    pub model_files: Vec<ModelFile>,
     /// A second copy of the choice in `defaults/`.
     pub default_state_format: Option<StateFormat>,
     /// Of the model. The next start lists it until its own model has loaded.
@@ -113,18 +114,26 @@ pub struct Endpoint {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct ModelFile {
     pub path: String,
-    /// Includes the further files of a split model.
     pub size_bytes: u64,
 }
 
 impl ModelFile {
-    /// Returns `None` if `path` is inaccessible or is not UTF-8.
-    pub(crate) fn inspect_path(path: &Path) -> Option<Self> {
+    /// Omits a file that is inaccessible, or whose path is not UTF-8.
+    pub(crate) fn inspect_model(model_path: &Path) -> Vec<Self> {
+        let paths = kvmesh_llama::list_model_files(model_path);
+        (paths.iter())
+            .filter_map(|path| Self::inspect_path(path))
+            .collect()
+    }
+
+    pub(crate) fn is_changed(&self) -> bool {
+        Self::inspect_path(self.path.as_ref()).as_ref() != Some(self)
+    }
+
+    fn inspect_path(path: &Path) -> Option<Self> {
         Some(Self {
             path: std::path::absolute(path).ok()?.to_str()?.to_owned(),
-            size_bytes: path
-                .exists()
-                .then(|| kvmesh_llama::count_model_bytes(path))?,
+            size_bytes: path.metadata().ok()?.len(),
         })
     }
 }
@@ -247,4 +256,29 @@ mod tests {
         let _lock = DirectoryLock::acquire(directory.path()).unwrap();
         assert!(DirectoryLock::is_held(directory.path()));
     }
+}
+
+#[test]
+fn only_the_missing_file_of_a_split_model_counts_as_changed() {
+    let directory = tempfile::tempdir().unwrap();
+    let paths =
+        [1, 2].map(|number| (directory.path()).join(format!("m-0000{number}-of-00002.gguf")));
+    // GGUF version 3, no tensors, and one key of type u16.
+    let counts = [0_u64, 1, "split.count".len() as u64].map(u64::to_le_bytes);
+    let header = [
+        b"GGUF\x03\0\0\0",
+        counts.as_flattened(),
+        b"split.count\x02\0\0\0\x02\0",
+    ];
+    for path in &paths {
+        std::fs::write(path, header.concat()).unwrap();
+    }
+    let files = ModelFile::inspect_model(&paths[0]);
+    std::fs::remove_file(&paths[1]).unwrap();
+    let changed_files = files.iter().filter(|file| file.is_changed());
+    assert!(
+        changed_files
+            .map(|file| Path::new(&file.path))
+            .eq([&paths[1]])
+    );
 }

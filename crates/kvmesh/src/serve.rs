@@ -481,7 +481,7 @@ fn create_endpoint(
         url: format!("http://{address}"),
         address,
         pid: std::process::id(),
-        model_file: (config.model.path.as_deref()).and_then(ModelFile::inspect_path),
+        model_files: (config.model.path.as_deref()).map_or_else(Vec::new, ModelFile::inspect_model),
         default_state_format: Some(default_state_format),
         fingerprint: Some(fingerprint),
         owner_token: hex::encode(rand::random::<[u8; 32]>()),

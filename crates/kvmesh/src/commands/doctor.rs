@@ -101,14 +101,12 @@ pub fn diagnose_box(options: &ClientOptions, output: Output) -> anyhow::Result<E
 
 /// A running box has its model in memory, so it does not notice damage to the file.
 fn check_model_file(data_directory: &Path) -> Option<Problem> {
-    let loaded_file = Endpoint::load(data_directory).ok()?.model_file?;
-    let is_changed =
-        ModelFile::inspect_path(loaded_file.path.as_ref()).as_ref() != Some(&loaded_file);
-    let ModelFile { path, size_bytes } = loaded_file;
+    let loaded_files = Endpoint::load(data_directory).ok()?.model_files;
+    let ModelFile { path, size_bytes } = loaded_files.into_iter().find(ModelFile::is_changed)?;
     let summary = format!(
         "The model file {path} is missing or no longer has the {size_bytes} bytes that the box loaded"
     );
-    (is_changed && DirectoryLock::is_held(data_directory))
+    DirectoryLock::is_held(data_directory)
         .then(|| Problem::new(ProblemKind::ModelFileChanged, summary))
 }
 
