@@ -66,6 +66,14 @@ pub fn create_marked_request(text: &str) -> CompletionRequest {
 
 /// Describes `text` as a marked template without a base.
 pub fn create_advertisement(text: &str, is_trending: bool) -> Advertisement {
+    create_aligned_advertisement(text, is_trending, 1)
+}
+
+pub fn create_aligned_advertisement(
+    text: &str,
+    is_trending: bool,
+    alignment_tokens: usize,
+) -> Advertisement {
     let model = load_model(StandInConfig {
         is_compact: true,
         ..StandInConfig::default()
@@ -74,7 +82,7 @@ pub fn create_advertisement(text: &str, is_trending: bool) -> Advertisement {
         fingerprint: model.info.fingerprint,
         salt: PrivateSalt([0; 32]).into(),
         legacy_keys: None,
-        alignment_tokens: 1,
+        alignment_tokens,
     };
     let tokens = model.tokenizer.encode_template(text).unwrap();
     let boundaries = Boundaries {

@@ -77,7 +77,10 @@ fn correct_guess_of_a_private_prompt_observes_nothing() {
 
 /// Has node 0 advertise `text` as trending, although no box used it.
 fn advertise_as_trending(mesh: &TestMesh, text: String) {
-    publish_advertisement(mesh.get_mesh(0), 0, &create_advertisement(&text, true));
+    let state_reuse = &mesh.nodes[0].model_info().state_reuse;
+    let advertisement =
+        create_aligned_advertisement(&text, true, state_reuse.get_alignment_tokens());
+    publish_advertisement(mesh.get_mesh(0), 0, &advertisement);
 }
 
 async fn check_equal_background_times(mesh: &TestMesh, text: String) {
@@ -245,14 +248,17 @@ fn observe_paste(
     name: &str,
     cache_budget_bytes: u64,
     is_trending: bool,
+    reuses_whole_slices: bool,
 ) -> (Answer, PasteObservation) {
     let name = name.to_owned();
     run_simulation(async move {
-        let settings = Settings {
+        let mut settings = Settings {
             cache_budget_bytes,
             policy: POLICY_WITH_PASTED_TEMPLATES,
             ..Settings::with_realistic_engine()
         };
+        settings.engine.profile.reuses_whole_slices = reuses_whole_slices;
+        settings.engine.profile.reuses_generated_state = reuses_whole_slices;
         let mesh = TestMesh::start(3, settings).await;
         let house = create_text("house", if is_trending { 0 } else { 300 });
         if !is_trending {
@@ -314,13 +320,23 @@ fn observe_paste(
 /// In the small cache, the prompt's private blocks compete with shared ones.
 #[test]
 fn reuse_of_pasted_templates_pads_the_saved_time() {
+    check_padding_of_pasted_templates(false);
+}
+
+/// As on kvmesh's own backend.
+#[test]
+fn reuse_of_pasted_templates_in_whole_slices_pads_the_saved_time() {
+    check_padding_of_pasted_templates(true);
+}
+
+fn check_padding_of_pasted_templates(reuses_whole_slices: bool) {
     for (cache_budget_bytes, is_trending) in [
         (100_000_000, false),
         (7_000_000, false),
         (100_000_000, true),
     ] {
-        let (slow_answer, expected) = observe_paste("other", cache_budget_bytes, is_trending);
-        let (fast_answer, actual) = observe_paste("guess", cache_budget_bytes, is_trending);
+        let [(slow_answer, expected), (fast_answer, actual)] = ["other", "guess"]
+            .map(|name| observe_paste(name, cache_budget_bytes, is_trending, reuses_whole_slices));
         assert!(
             slow_answer.ttft_s > 20.0 && fast_answer.ttft_s < 2.0,
             "{slow_answer:?} and {fast_answer:?}"
