@@ -79,10 +79,14 @@ fn decode_slices(
     Ok(slices)
 }
 
-/// The fastest kernel, and the portable one.
-fn load_codecs() -> [Codec; 2] {
+/// The fastest kernel, the fastest without AVX-512, and the portable one.
+fn load_codecs() -> [Codec; 3] {
     let parse_file = || Codec::parse(&CALIBRATION).unwrap();
-    [parse_file(), parse_file().with_portable_kernel()]
+    [
+        parse_file(),
+        parse_file().with_baseline_kernel(),
+        parse_file().with_portable_kernel(),
+    ]
 }
 
 /// Ordinary slices, and ones that overflow every fixed-point format.
@@ -116,7 +120,7 @@ fn draw_varied_slices() -> Vec<Slice> {
 
 #[test]
 fn error_matches_the_requested_divergence_and_the_predictor_saves_bytes() {
-    let ([codec, _], mut rng) = (load_codecs(), Generator::seed_from_u64(3));
+    let ([codec, ..], mut rng) = (load_codecs(), Generator::seed_from_u64(3));
     let (mut squared_error, mut record_bytes) = (0.0, 0);
     for _ in 0..50 {
         let original = draw_slice(&mut rng);
@@ -153,12 +157,12 @@ fn every_kernel_decodes_exactly_what_every_kernel_rounded() {
         assert!(decode_slices(&codec, 3, &records[3..4]).unwrap() == slices[3..4]);
         (records, slices)
     });
-    assert!(results[0] == results[1]);
+    assert!(results[0] == results[2] && results[1] == results[2]);
 }
 
 #[test]
 fn position_0_keeps_values_far_beyond_the_calibration() {
-    let ([codec, _], mut slice) = (load_codecs(), draw_slice(&mut Generator::seed_from_u64(4)));
+    let ([codec, ..], mut slice) = (load_codecs(), draw_slice(&mut Generator::seed_from_u64(4)));
     slice[1][5][0] = -3000.0;
     round_slice(&codec, 0, &mut slice);
     assert!((slice[1][5][0] + 3000.0).abs() <= 8.0, "{}", slice[1][5][0]);
@@ -171,10 +175,10 @@ fn damaged_records_give_an_error_or_bounded_values_with_every_kernel() {
         let record = round_slice(&codecs[0], slice_index, &mut slice);
         let decode_record = |bytes: &[u8]| {
             let records = [Bytes::copy_from_slice(bytes)];
-            let [fast, portable] = codecs
+            let [fast, baseline, portable] = codecs
                 .each_ref()
                 .map(|codec| decode_slices(codec, slice_index, &records));
-            assert!(fast == portable);
+            assert!(fast == portable && baseline == portable);
             fast
         };
         assert!(decode_record(&[&record[..], &[0; 2]].concat()).is_err());
@@ -196,7 +200,7 @@ fn calibration_and_records_give_the_stored_digest() {
             .build();
         assert!(pool.unwrap().install(fit_synthetic_state) == *CALIBRATION);
     }
-    let ([codec, _], mut hasher) = (load_codecs(), blake3::Hasher::new());
+    let ([codec, ..], mut hasher) = (load_codecs(), blake3::Hasher::new());
     hasher.update(&CALIBRATION);
     for (index, mut slice) in draw_varied_slices().into_iter().enumerate() {
         hasher.update(&round_slice(&codec, index, &mut slice));
