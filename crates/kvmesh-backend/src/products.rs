@@ -170,7 +170,8 @@ impl Operands<'_> {
         self.run_tasks(pool, tile_count, 2 * gate_matrix.count_groups(), |tiles| {
             vectorize!(simd, {
                 let mut gates = [[[0.0; LANE_COUNT]; 2]; MAX_TILE_TOKENS];
-                let mut ups = gates;
+                let (mut ups, mut lines) = (gates, vec![Line::ZERO; 2 * self.token_count]);
+                let rows: &mut [TileOutput] = bytemuck::cast_slice_mut(&mut lines);
                 let (mut gate_buffer, mut up_buffer) = (Vec::new(), Vec::new());
                 for tile in tiles {
                     let gate_tile = self.prepare_tile(simd, gate_matrix, tile, &mut gate_buffer);
@@ -178,24 +179,24 @@ impl Operands<'_> {
                     for pass in 0..self.count_passes::<S>() {
                         self.run_pass(simd, &gate_tile, pass, &mut gates);
                         let tokens = self.run_pass(simd, &up_tile, pass, &mut ups);
-                        for (gates, ups) in gates[..tokens.len()].iter().zip(&mut ups) {
+                        for ((gates, ups), row) in gates.iter().zip(&ups).zip(&mut rows[tokens]) {
                             for panel in 0..2 {
                                 let factor = gate.apply(simd, simd.load(&gates[panel]));
-                                ups[panel] = (factor * simd.load(&ups[panel])).to_lanes();
+                                row[panel] = (factor * simd.load(&ups[panel])).to_lanes();
                             }
                         }
-                        quantize_groups(
-                            simd,
-                            &ups[..tokens.len()],
-                            #[inline(always)]
-                            |offset, group| {
-                                let index = (tokens.start + offset) * tile_count + tile;
-                                // SAFETY: no other task has this tile.
-                                let output = unsafe { output.get_mut(index..index + 1) };
-                                output[0] = group;
-                            },
-                        );
                     }
+                    quantize_groups(
+                        simd,
+                        rows,
+                        #[inline(always)]
+                        |token, group| {
+                            let index = token * tile_count + tile;
+                            // SAFETY: no other task has this tile.
+                            let output = unsafe { output.get_mut(index..index + 1) };
+                            output[0] = group;
+                        },
+                    );
                 }
             })
         });

@@ -2,7 +2,7 @@
 
 use std::ops::Add;
 
-use crate::math::{ROUNDING_BIAS, reduce_lanes};
+use crate::math::ROUNDING_BIAS;
 use crate::simd::{LANE_COUNT, Lanes, Simd, Vector};
 
 /// Groups of smaller magnitude become nearly zero, so that the inverse scale stays finite.
@@ -31,13 +31,58 @@ pub struct Input<const RUNS: usize> {
     pub corrections: [i32; RUNS],
 }
 
-/// Leaves the sum of each lane's set in that lane.
+/// The groups whose reductions share their vectors, with 4 lanes each.
+const PACKED_GROUPS: usize = 4;
+
+/// Combines the lanes of each of 4 vectors that are 8 apart, and then those that are 4 apart.
+/// Vector `i` becomes lanes `4 * i..4 * i + 4`.
+macro_rules! pack_groups {
+    ($simd:expr, $vectors:expr, $combine:ident) => {{
+        let [a, b, c, d] = $vectors;
+        let (even, odd) = (pair_lanes($simd, a, c, 8), pair_lanes($simd, b, d, 8));
+        let pair = pair_lanes($simd, even.0.$combine(even.1), odd.0.$combine(odd.1), 4);
+        pair.0.$combine(pair.1)
+    }};
+}
+
+/// Leaves the sum of each packed lane's set in that lane.
 macro_rules! sum_sets {
-    ($vector:expr, $add:ident) => {{
-        let halves = $vector.$add($vector.swap_lanes(8));
-        let quads = halves.$add(halves.swap_lanes(4));
+    ($simd:expr, $vectors:expr, $add:ident) => {{
+        let quads = pack_groups!($simd, $vectors, $add);
         quads.$add(quads.swap_lanes(1))
     }};
+}
+
+/// Returns lanes `i` and `i ^ distance`: of `upper` if `i` has that bit, and otherwise of `lower`.
+#[inline(always)]
+fn pair_lanes<S: Simd>(
+    simd: S,
+    lower: S::Vector,
+    upper: S::Vector,
+    distance: usize,
+) -> (S::Vector, S::Vector) {
+    let mut bits = [0; LANE_COUNT];
+    for lane in 0..LANE_COUNT {
+        bits[lane] = if lane & distance == 0 { u32::MAX } else { 0 };
+    }
+    let lower_mask = simd.load(&bytemuck::cast(bits));
+    let upper_mask = lower_mask.swap_lanes(distance);
+    (
+        lower.and(lower_mask).or(upper.and(upper_mask)),
+        (upper.and(lower_mask).or(lower.and(upper_mask))).swap_lanes(distance),
+    )
+}
+
+/// Repeats the last of fewer than `PACKED_GROUPS` groups.
+#[inline(always)]
+fn pad_groups<T>(groups: &[T]) -> [&T; PACKED_GROUPS] {
+    let last = groups.len() - 1;
+    [
+        &groups[0],
+        &groups[last.min(1)],
+        &groups[last.min(2)],
+        &groups[last],
+    ]
 }
 
 /// Passes each group with its index to `store_group`. A value that is not finite makes its group's
@@ -48,61 +93,115 @@ pub fn quantize_groups<S: Simd, const RUNS: usize>(
     groups: &[[Lanes; RUNS]],
     mut store_group: impl FnMut(usize, Input<RUNS>),
 ) {
+    const CHUNK_PACKS: usize = 8;
+    let zeros = [simd.splat(0.0); PACKED_GROUPS];
     // Two loops have shorter dependency chains than one, so the CPU overlaps more groups.
-    for (chunk_index, groups) in groups.chunks(LANE_COUNT).enumerate() {
-        let mut bounds = [1.0; LANE_COUNT];
-        for (values, result) in groups.iter().zip(&mut bounds) {
-            let (mut bound, mut set_bound) = (simd.splat(MIN_MAGNITUDE), simd.splat(0.0));
-            for lanes in values {
-                let value = simd.load(lanes);
-                let (magnitude, pair) = (simd.abs(value), simd.abs(value + value.swap_lanes(1)));
-                bound = bound.max_integers(magnitude.max_integers(pair));
-                set_bound = set_bound.max_integers(sum_sets!(magnitude, add));
-            }
-            *result = combine_bounds(simd, bound, set_bound);
-        }
-        for (index, (values, bound)) in groups.iter().zip(bounds).enumerate() {
-            let (mut group, mut set_sums, mut sum) = (Input::ZERO, [[0; 2]; RUNS], 0);
-            let integers = group.round_values(simd, values, bound);
+    for (chunk_index, groups) in groups.chunks(CHUNK_PACKS * PACKED_GROUPS).enumerate() {
+        let mut scales = [Scales::ZERO; CHUNK_PACKS];
+        for (groups, scales) in groups.chunks(PACKED_GROUPS).zip(&mut scales) {
+            let (groups, mut bounds, mut set_bounds) = (pad_groups(groups), zeros, zeros[0]);
             for run in 0..RUNS {
-                let lanes = sum_sets!(integers[run], add_integers).to_lanes();
-                set_sums[run] = [lanes[0].to_bits() as i16, lanes[2].to_bits() as i16];
-                let run_sum = i32::from(set_sums[run][0]) + i32::from(set_sums[run][1]);
-                group.run_sums[run] = run_sum as f32 * group.scale;
-                sum += run_sum;
+                let mut magnitudes = zeros;
+                unroll!(index < PACKED_GROUPS, {
+                    let value = simd.load(&groups[index][run]);
+                    magnitudes[index] = simd.abs(value);
+                    let pair = simd.abs(value + value.swap_lanes(1));
+                    bounds[index] =
+                        bounds[index].max_integers(magnitudes[index].max_integers(pair));
+                });
+                set_bounds = set_bounds.max_integers(sum_sets!(simd, magnitudes, add));
             }
-            group.sum = sum as f32 * group.scale;
-            group.corrections = simd.compute_corrections(set_sums);
-            store_group(chunk_index * LANE_COUNT + index, group);
+            *scales = Scales::new(simd, pack_groups!(simd, bounds, max_integers), set_bounds);
+        }
+        for (pack_index, (groups, scales)) in groups.chunks(PACKED_GROUPS).zip(&scales).enumerate()
+        {
+            let (values, mut inputs) = (pad_groups(groups), [Input::ZERO; PACKED_GROUPS]);
+            let (mut set_sums, mut run_sums) = ([[0; LANE_COUNT]; RUNS], [[0.0; LANE_COUNT]; RUNS]);
+            let (scale, mut sums) = (simd.load(&scales.scales), zeros[0]);
+            unroll!(run < RUNS, {
+                let mut integers = zeros;
+                unroll!(index < PACKED_GROUPS, {
+                    integers[index] =
+                        inputs[index].round_run(simd, values[index], run, scales, index);
+                });
+                let bias = simd.splat_bits(ROUNDING_BIAS.to_bits().wrapping_mul(8).wrapping_neg());
+                let sets = sum_sets!(simd, integers, add_integers).add_integers(bias);
+                let runs = sets.add_integers(sets.swap_lanes(2));
+                set_sums[run] = bytemuck::cast::<_, [i32; LANE_COUNT]>(sets.to_lanes());
+                run_sums[run] = (runs.convert_integers() * scale).to_lanes();
+                sums = sums.add_integers(runs);
+            });
+            let sums = (sums.convert_integers() * scale).to_lanes();
+            unroll!(index < groups.len(), {
+                let (mut input, lane, mut pairs) = (inputs[index], 4 * index, [[0; 2]; RUNS]);
+                for run in 0..RUNS {
+                    pairs[run] = [set_sums[run][lane] as i16, set_sums[run][lane + 2] as i16];
+                    input.run_sums[run] = run_sums[run][lane];
+                }
+                (input.sum, input.corrections) = (sums[lane], simd.compute_corrections(pairs));
+                store_group(
+                    (chunk_index * CHUNK_PACKS + pack_index) * PACKED_GROUPS + index,
+                    input,
+                );
+            });
         }
     }
 }
 
-/// Quantizes at most 4 groups for `Encoding::Signed`. No value may be negative.
+/// Quantizes 1 to 4 groups for `Encoding::Signed`. No value may be negative.
 #[inline(always)]
 pub fn quantize_probabilities<S: Simd, const RUNS: usize>(
     simd: S,
     groups: &[[Lanes; RUNS]],
     output: &mut [Input<RUNS>],
 ) {
-    let mut bounds = [1.0; 4];
-    for (values, result) in groups.iter().zip(&mut bounds) {
-        let mut bound = simd.splat(MIN_MAGNITUDE);
-        for lanes in values {
-            bound = bound.max_integers(simd.load(lanes));
+    let (values, mut bounds) = (
+        pad_groups(groups),
+        [simd.splat(MIN_MAGNITUDE); PACKED_GROUPS],
+    );
+    unroll!(index < PACKED_GROUPS, {
+        for lanes in values[index] {
+            bounds[index] = bounds[index].max_integers(simd.load(lanes));
         }
-        *result = combine_bounds(simd, bound, sum_sets!(bound, add));
-    }
-    for ((values, bound), group) in groups.iter().zip(bounds).zip(output) {
-        group.round_values(simd, values, bound);
+    });
+    let scales = Scales::new(
+        simd,
+        pack_groups!(simd, bounds, max_integers),
+        sum_sets!(simd, bounds, add),
+    );
+    for (index, (values, group)) in groups.iter().zip(output).enumerate() {
+        for run in 0..RUNS {
+            group.round_run(simd, values, run, &scales, index);
+        }
     }
 }
 
-/// Returns the magnitude that becomes 127.
-#[inline(always)]
-fn combine_bounds<S: Simd>(simd: S, bound: S::Vector, set_bound: S::Vector) -> f32 {
-    let bound = bound.max_integers(set_bound * simd.splat(SET_WEIGHT));
-    reduce_lanes!(bound, max_integers).to_lanes()[0]
+/// Of packed groups.
+#[derive(Clone, Copy)]
+struct Scales {
+    scales: Lanes,
+    inverses: Lanes,
+}
+
+impl Scales {
+    const ZERO: Self = Self {
+        scales: [0.0; _],
+        inverses: [0.0; _],
+    };
+
+    /// A group's largest bound becomes 127.
+    #[inline(always)]
+    fn new<S: Simd>(simd: S, bounds: S::Vector, set_bounds: S::Vector) -> Self {
+        let bounds = bounds.max_integers(set_bounds * simd.splat(SET_WEIGHT));
+        let bounds = bounds.max_integers(bounds.swap_lanes(2));
+        let bounds = bounds
+            .max_integers(bounds.swap_lanes(1))
+            .max_integers(simd.splat(MIN_MAGNITUDE));
+        Self {
+            scales: (bounds * simd.splat(1.0 / 127.0)).to_lanes(),
+            inverses: (simd.splat(127.0) / bounds).to_lanes(),
+        }
+    }
 }
 
 impl<const RUNS: usize> Input<RUNS> {
@@ -120,21 +219,21 @@ impl<const RUNS: usize> Input<RUNS> {
         bytemuck::cast(self.runs[run].as_chunks::<4>().0[quad])
     }
 
-    /// Returns the integers in the low 16 bits of each lane.
+    /// Returns the integers plus the bits of `ROUNDING_BIAS`. `index` is the group's in `scales`.
     #[inline(always)]
-    fn round_values<S: Simd>(
+    fn round_run<S: Simd>(
         &mut self,
         simd: S,
         values: &[Lanes; RUNS],
-        bound: f32,
-    ) -> [S::Vector; RUNS] {
-        self.scale = bound * (1.0 / 127.0);
-        let (inverse, mut integers) =
-            (simd.splat(127.0 / bound), [simd.splat(ROUNDING_BIAS); RUNS]);
-        for run in 0..RUNS {
-            integers[run] = simd.load(&values[run]).mul_add(inverse, integers[run]);
-            self.runs[run] = integers[run].narrow_to_bytes();
-        }
+        run: usize,
+        scales: &Scales,
+        index: usize,
+    ) -> S::Vector {
+        let inverse = simd.splat(scales.inverses[4 * index]);
+        let integers = simd
+            .load(&values[run])
+            .mul_add(inverse, simd.splat(ROUNDING_BIAS));
+        (self.scale, self.runs[run]) = (scales.scales[4 * index], integers.narrow_to_bytes());
         integers
     }
 }
