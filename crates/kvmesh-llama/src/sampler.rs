@@ -94,6 +94,10 @@ impl TokenSampler for Distribution<'_> {
         let (chain, logits) = (&mut *self.chain, self.logits);
         let token = match candidates {
             Some(tokens) => chain.select_token(logits, tokens.iter().copied().filter(is_allowed)),
+            // Without a filter, the candidates are copied in a vectorized loop.
+            None if self.suppressed_tokens.is_empty() => {
+                chain.select_token(logits, 0..logits.len() as Token)
+            }
             None => chain.select_token(logits, (0..logits.len() as Token).filter(is_allowed)),
         };
         token.ok_or_else(|| Internal("no token can be sampled".into()))
