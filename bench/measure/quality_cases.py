@@ -50,6 +50,7 @@ TEXT_SETS = {
     "tuning": (TUNING_TEXTS, "held out: False"),
     "held-out": (HELD_OUT_TEXTS, "held out: True"),
     "confirmation": (CONFIRMATION_TEXTS, "confirmation"),
+    "other-facts": (CONFIRMATION_TEXTS, "other facts"),
 }
 RECALL_PREFIX_TOKEN_COUNTS = [1200, 4000]
 TEXT_PREFIX_TOKEN_COUNTS = range(1200, 4801, 600)
@@ -72,6 +73,14 @@ EVENTS = ["fire drill", "choir rehearsal", "last ferry", "bread delivery", "suns
 ROLES = ["dentist", "librarian", "beekeeper", "mayor", "chef", "pilot", "tailor", "referee"]
 GIVEN_NAMES = ["Ingrid", "Mateo", "Farah", "Declan", "Yuki", "Zofia", "Emeka", "Beatriz"]
 FAMILY_NAMES = ["Halvorsen", "Quintero", "Rahman", "Whitlock", "Morimoto", "Novak", "Adeyemi", "Carvalho"]
+# Rounding errors repeat with the tokens, so the set "other-facts" shares no wording with the rest.
+GERMAN_NUMBERS = ["Rechnung", "Bestellung", "Wohnung", "Karte", "Garage", "Akte", "Sendung", "Kasse"]
+SPANISH_PRICES = ["abono", "armario", "curso", "viaje", "menú", "reloj", "billete", "colchón"]
+OBJECTS = ["ladder", "trumpet", "telescope", "canoe", "drill", "projector", "tent", "microscope"]
+CITIES = ["Tallinn", "Valparaiso", "Mombasa", "Winnipeg", "Brisbane", "Salzburg", "Chiang Mai", "Aberdeen"]
+
+# A question, the start of its answer, and the rest.
+Fact = tuple[str, str, str]
 
 
 @dataclass
@@ -112,8 +121,8 @@ def create_text_case(category: str, characters_per_token: float, path: str) -> C
     return Case(category, Path(path).name, sections, tests_recall=False)
 
 
-def create_fact_case(rng: random.Random, filler_text: str, token_count: int) -> Case:
-    """Eight codes, times and names each, at random positions in unrelated prose."""
+def create_facts(rng: random.Random) -> list[Fact]:
+    """Eight codes, times and names each."""
     facts = []
     names = zip(rng.sample(GIVEN_NAMES, 8), rng.sample(FAMILY_NAMES, 8), strict=True)
     for code, event, role, name in zip(CODES, EVENTS, ROLES, names, strict=True):
@@ -122,6 +131,23 @@ def create_fact_case(rng: random.Random, filler_text: str, token_count: int) -> 
             (f"When is the {event}?", f"The {event} is at", f"{rng.randint(13, 23)}:{rng.randint(10, 59)}"),
             (f"Who is the {role}?", f"The {role} is", " ".join(name)),
         ]
+    return facts
+
+
+def create_other_facts(rng: random.Random) -> list[Fact]:
+    """Eight each in German, Spanish and English."""
+    facts = []
+    for noun, product, name, city in zip(GERMAN_NUMBERS, SPANISH_PRICES, OBJECTS, rng.sample(CITIES, 8), strict=True):
+        facts += [
+            (f"Welche Nummer hat die {noun}?", f"Die {noun} hat die Nummer", str(rng.randint(100, 999))),
+            (f"¿Cuánto cuesta el {product}?", f"El {product} cuesta", f"{rng.randint(10, 99)},{rng.randint(10, 99)}"),
+            (f"Where was our {name} made?", f"Our {name} was made in", city),
+        ]
+    return facts
+
+
+def create_fact_case(rng: random.Random, facts: list[Fact], filler_text: str, token_count: int) -> Case:
+    """Puts `facts` at random positions in unrelated prose."""
     word_count = (token_count - 12 * len(facts)) * 4 // 5
     start = rng.randrange(len(filler_text.split()) - word_count)
     sentences = " ".join(filler_text.split()[start : start + word_count]).split(". ")
@@ -157,5 +183,6 @@ def create_cases(text_set: str, recall_case_count: int) -> list[Case]:
     cases = [create_text_case(*text) for text in texts]
     for _ in range(recall_case_count):
         for token_count in RECALL_PREFIX_TOKEN_COUNTS:
-            cases += [create_fact_case(rng, filler_text, token_count), create_tool_case(rng, token_count)]
+            facts = create_other_facts(rng) if text_set == "other-facts" else create_facts(rng)
+            cases += [create_fact_case(rng, facts, filler_text, token_count), create_tool_case(rng, token_count)]
     return cases
