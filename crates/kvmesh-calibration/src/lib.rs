@@ -3,14 +3,11 @@
 //! 1. The model writes the text ([`texts`]).
 //! 2. Its attention says which errors in a head reach the layer's output ([`metric`]).
 //! 3. Noise in each layer says how much that output matters ([`sensitivity`]).
-//! 4. A first fit shows where rounding errors add up over positions ([`coherence`]).
-//! 5. The codec is fitted again, and checked on other text ([`quality`]).
+//! 4. The codec is fitted, and checked on other text ([`quality`]).
 //!
 //! The file depends on neither the CPU nor the number of rayon's threads: every task has its own
 //! random numbers, results are combined in a fixed order, and nothing calls the C math library.
 
-mod attention;
-mod coherence;
 mod metric;
 pub mod quality;
 mod runner;
@@ -23,7 +20,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use bytes::Bytes;
 use kvmesh_backend::{EvaluateError, InstructionSet, LayerHook, Model};
 use kvmesh_codec::Codec;
-use kvmesh_codec::fitting::{LayerStatistics, fit_calibration, supports_head_size};
+use kvmesh_codec::fitting::{fit_calibration, supports_head_size};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -94,22 +91,14 @@ impl Calibrator<'_> {
     pub fn calibrate_model(&self) -> Result<(Bytes, Report)> {
         self.check_shapes()?;
         let texts = texts::generate_texts(self)?;
-        let grams = metric::compute_grams(self)?;
-        let mut layers = metric::collect_statistics(self, &grams, &texts.sequences)?;
+        let mut layers = metric::collect_statistics(self, &texts.sequences)?;
         sensitivity::weight_layers(self, &texts.probes, &mut layers)?;
-        let (_, codec) = self.fit_codec(&layers, DIVERGENCES[0]);
-        coherence::weight_values(self, &codec, &grams, &texts.sequences, &mut layers)?;
         select_calibration(|divergence| {
-            let (content, codec) = self.fit_codec(&layers, divergence);
+            let finish_layer = self.start_stage("Fitting the codec", layers.len());
+            let content = fit_calibration(&layers, divergence, &self.model_digest, finish_layer);
+            let codec = Codec::parse(&content).expect("a fitted calibration is valid");
             Ok((content, quality::check_codec(self, &codec, &texts.checks)?))
         })
-    }
-
-    fn fit_codec(&self, layers: &[LayerStatistics], divergence: f64) -> (Bytes, Codec) {
-        let finish_layer = self.start_stage("Fitting the codec", layers.len());
-        let content = fit_calibration(layers, divergence, &self.model_digest, finish_layer);
-        let codec = Codec::parse(&content).expect("a fitted calibration is valid");
-        (content, codec)
     }
 
     fn check_shapes(&self) -> Result<()> {

@@ -10,7 +10,7 @@ use kvmesh_codec::fitting::{LayerSample, LayerStatistics, Matrix};
 use kvmesh_codec::{Channel, SLICE_TOKENS};
 use rand::RngExt;
 
-use crate::attention::{Attention, Query, add_scaled, project_values, select_head, sum_pairs};
+use crate::quality::compute_weights;
 use crate::texts::{Generator, Probe, create_generator, draw_index};
 use crate::{Calibrator, Result};
 
@@ -21,23 +21,17 @@ const MIN_PROBABILITY: f32 = 1e-4;
 /// The share of the diagonal, which protects the directions that the text did not use.
 const SHRINKAGE: f64 = 0.05;
 
-/// Returns the Gram matrices of the output projections, by layer and query head.
-pub fn compute_grams(calibrator: &Calibrator) -> Result<Vec<Vec<Matrix>>> {
+pub fn collect_statistics(
+    calibrator: &Calibrator,
+    sequences: &[Probe],
+) -> Result<Vec<LayerStatistics>> {
     let shapes = calibrator.model.layers();
-    calibrator.run_stage("Reading the weights", shapes.len(), |layer| {
+    let grams = calibrator.run_stage("Reading the weights", shapes.len(), |layer| {
         Ok(compute_output_grams(
             &calibrator.model.read_output_matrix(layer),
             &shapes[layer],
         ))
-    })
-}
-
-pub fn collect_statistics(
-    calibrator: &Calibrator,
-    grams: &[Vec<Matrix>],
-    sequences: &[Probe],
-) -> Result<Vec<LayerStatistics>> {
-    let shapes = calibrator.model.layers();
+    })?;
     let results = calibrator.run_stage("Recording attention", sequences.len(), |index| {
         let Probe { prefix, suffix } = &sequences[index];
         let (tokens, mut rng) = ([&prefix[..], suffix].concat(), create_generator(index));
@@ -45,7 +39,7 @@ pub fn collect_statistics(
             (0..SAMPLED_QUERIES).map(|_| rng.random_range(4 * SLICE_TOKENS..prefix.len()));
         let mut recorder = Recorder {
             shapes,
-            grams,
+            grams: &grams,
             query_positions: sampled_positions
                 .chain(prefix.len()..tokens.len())
                 .collect(),
@@ -133,35 +127,69 @@ impl LayerHook for Recorder<'_> {
         values: &[f32],
     ) {
         let shape = &self.shapes[layer];
-        let (size, attention) = (shape.head_size, Attention::new(shape, queries, keys));
-        for (head, gram) in self.grams[layer].iter().enumerate() {
-            let key_head = attention.get_key_head(head);
-            let outputs = project_values(&select_head(shape, values, key_head), gram);
-            let (mut weighted_queries, mut value_weight) = (Vec::new(), 0.0);
-            for &position in &self.query_positions {
-                let mut query = attention.compute_query(head, position);
-                let (start, indexes) = (query.positions.start, query.locate_rounded_state());
-                let effects = compute_effects(&query, &outputs[start * size..]);
-                let effects = &effects[indexes.clone()];
-                value_weight +=
-                    (effects.iter().map(|effect| f64::from(effect.of_value))).sum::<f64>();
-                let weights = effects.iter().map(|effect| effect.of_score.into());
-                let (offset, weight) = draw_index(weights, &mut self.rng);
-                (attention.rotations).rotate_head(
-                    &mut query.channels,
-                    start + indexes.start + offset,
-                    -1.0,
-                );
-                weighted_queries.push((query.channels, weight.sqrt()));
+        let (size, key_head_count) = (shape.head_size, shape.key_head_count);
+        let rotations = Rotations::new(shape, keys.len() / (key_head_count * size));
+        let heads_per_key = shape.head_count / key_head_count;
+        for key_head in 0..key_head_count {
+            let get_rows = |rows: &[f32]| -> Vec<f32> {
+                let rows = rows.chunks(size).skip(key_head).step_by(key_head_count);
+                rows.flatten().copied().collect()
+            };
+            let (mut keys, values) = (get_rows(keys), get_rows(values));
+            for (position, key) in keys.chunks_mut(size).enumerate() {
+                rotations.rotate_head(key, position, 1.0);
             }
-            let roots = Matrix::from_fn(weighted_queries.len(), size, |row, column| {
-                f64::from(weighted_queries[row].0[column]) * weighted_queries[row].1
-            });
-            let metrics = &mut self.layers[layer].metrics;
-            metrics[key_head].add_product(1.0, &roots.transpose(), &roots);
-            metrics[shape.key_head_count + key_head].add_scaled(value_weight, gram);
+            for head in key_head * heads_per_key..(key_head + 1) * heads_per_key {
+                let gram = &self.grams[layer][head];
+                let outputs = project_values(&values, gram);
+                let metrics = &mut self.layers[layer].metrics;
+                let (mut weighted_queries, mut value_weight) = (Vec::new(), 0.0);
+                for &position in &self.query_positions {
+                    let mut query =
+                        queries[(position * shape.head_count + head) * size..][..size].to_vec();
+                    query.iter_mut().for_each(|channel| *channel *= shape.scale);
+                    rotations.rotate_head(&mut query, position, 1.0);
+                    let start = shape
+                        .window
+                        .map_or(0, |window| (position + 1).saturating_sub(window));
+                    let rows = start * size..(position + 1) * size;
+                    let effects = compute_effects(&query, &keys[rows.clone()], &outputs[rows]);
+                    // Neither position 0 nor the query's own slice is rounded.
+                    let first_position = start.max(SLICE_TOKENS);
+                    let end = first_position.max(position - position % SLICE_TOKENS);
+                    let effects = &effects[first_position - start..end - start];
+                    value_weight += effects
+                        .iter()
+                        .map(|effect| f64::from(effect.of_value))
+                        .sum::<f64>();
+                    let weights = effects.iter().map(|effect| effect.of_score.into());
+                    let (offset, weight) = draw_index(weights, &mut self.rng);
+                    rotations.rotate_head(&mut query, first_position + offset, -1.0);
+                    weighted_queries.push((query, weight.sqrt()));
+                }
+                let roots = Matrix::from_fn(weighted_queries.len(), size, |row, column| {
+                    f64::from(weighted_queries[row].0[column]) * weighted_queries[row].1
+                });
+                metrics[key_head].add_product(1.0, &roots.transpose(), &roots);
+                metrics[key_head_count + key_head].add_scaled(value_weight, gram);
+            }
         }
     }
+}
+
+/// Returns rows whose Euclidean distances are those of `values` under `gram`.
+fn project_values(values: &[f32], gram: &Matrix) -> Vec<f32> {
+    let (size, lower) = (gram.row_count(), gram.factor_cholesky());
+    let rows: Vec<Vec<f32>> = (0..size)
+        .map(|row| lower[row].iter().map(|&element| element as f32).collect())
+        .collect();
+    let mut outputs = vec![0.0; values.len()];
+    for (output, value) in outputs.chunks_mut(size).zip(values.chunks(size)) {
+        for (&factor, row) in value.iter().zip(&rows) {
+            add_scaled(output, factor, row);
+        }
+    }
+    outputs
 }
 
 /// The squared error of one query's output, per squared error at one position.
@@ -170,9 +198,15 @@ struct Effect {
     of_score: f32,
 }
 
-fn compute_effects(query: &Query, outputs: &[f32]) -> Vec<Effect> {
-    let size = query.channels.len();
-    let cells = (query.probabilities.iter().copied()).zip(outputs.chunks(size));
+fn compute_effects(query: &[f32], keys: &[f32], outputs: &[f32]) -> Vec<Effect> {
+    let size = query.len();
+    let scores: Vec<_> = keys
+        .chunks(size)
+        .map(|key| sum_pairs(query, key, |left, right| left * right))
+        .collect();
+    let (weights, _) = compute_weights(&scores, 1.0);
+    let weight_sum: f32 = weights.iter().sum();
+    let cells = (weights.iter().map(|weight| weight / weight_sum)).zip(outputs.chunks(size));
     let mut mean = vec![0.0; size];
     for (probability, output) in cells.clone().filter(|cell| cell.0 >= MIN_PROBABILITY) {
         add_scaled(&mut mean, probability, output);
@@ -188,4 +222,64 @@ fn compute_effects(query: &Query, outputs: &[f32]) -> Vec<Effect> {
         }
     };
     cells.map(compute_effect).collect()
+}
+
+/// Sums in a fixed order that can be vectorized. The length is a multiple of 16.
+#[inline(always)]
+fn sum_pairs(left: &[f32], right: &[f32], combine: impl Fn(f32, f32) -> f32) -> f32 {
+    let mut sums = [0.0; 16];
+    for (left, right) in left
+        .as_chunks::<16>()
+        .0
+        .iter()
+        .zip(right.as_chunks::<16>().0)
+    {
+        for lane in 0..16 {
+            sums[lane] += combine(left[lane], right[lane]);
+        }
+    }
+    let sums = std::hint::black_box(sums);
+    (0..4)
+        .map(|lane| (sums[lane] + sums[lane + 4]) + (sums[lane + 8] + sums[lane + 12]))
+        .sum()
+}
+
+fn add_scaled(output: &mut [f32], factor: f32, row: &[f32]) {
+    for (output, element) in output.iter_mut().zip(row) {
+        *output += factor * element;
+    }
+}
+
+struct Rotations {
+    is_neox: bool,
+    /// By position and pair of channels, the sine and the cosine. Empty without RoPE.
+    positions: Vec<Vec<(f32, f32)>>,
+}
+
+impl Rotations {
+    fn new(shape: &AttentionShape, position_count: usize) -> Self {
+        let compute_pairs = |position| {
+            let pairs = shape.rope.iter().flat_map(|rope| {
+                (0..rope.frequencies.len()).map(move |pair| rope.compute_rotation(position, pair))
+            });
+            pairs.collect()
+        };
+        Self {
+            is_neox: shape.rope.as_ref().is_some_and(|rope| rope.is_neox),
+            positions: (0..position_count).map(compute_pairs).collect(),
+        }
+    }
+
+    /// A `direction` of -1 applies the transpose.
+    fn rotate_head(&self, head: &mut [f32], position: usize, direction: f32) {
+        let pairs = &self.positions[position];
+        for (pair, &(sine, cosine)) in pairs.iter().enumerate() {
+            let (first, second) = match self.is_neox {
+                true => (pair, pair + pairs.len()),
+                false => (2 * pair, 2 * pair + 1),
+            };
+            let (x, y, sine) = (head[first], head[second], direction * sine);
+            (head[first], head[second]) = (x * cosine - y * sine, x * sine + y * cosine);
+        }
+    }
 }

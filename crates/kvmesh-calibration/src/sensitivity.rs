@@ -22,6 +22,9 @@ const MAX_VARIANCE: f64 = 4.0;
 const KEY_WEIGHT: f64 = 2.0;
 /// Of consecutive layers in the second half, where the probes approach the control.
 const MIN_WEIGHT_RATIO: f64 = 0.7;
+/// In the first layers, equal tokens have nearly equal state, and so the same rounding error in every
+/// position and prompt. Unlike the probes' noise, it does not average out. See `journal/recall.md`.
+const FIRST_LAYER_FACTORS: [f64; 4] = [8.0, 8.0, 4.0, 2.0];
 
 /// Scales each metric so that its quadratic form is twice the KL divergence.
 pub fn weight_layers(
@@ -61,14 +64,13 @@ pub fn weight_layers(
         let weight = measured_weights[index].max(neighbors[1]).max(min_weight);
         let key_head_count = layer.metrics.len() / 2;
         for (head, metric) in layer.metrics.iter_mut().enumerate() {
-            *metric = metric.scale(
-                weight
-                    * if head < key_head_count {
-                        KEY_WEIGHT
-                    } else {
-                        1.0
-                    },
-            );
+            let head_factor = if head < key_head_count {
+                KEY_WEIGHT
+            } else {
+                1.0
+            };
+            *metric =
+                metric.scale(weight * head_factor * FIRST_LAYER_FACTORS.get(index).unwrap_or(&1.0));
         }
         previous_weight = weight;
     }

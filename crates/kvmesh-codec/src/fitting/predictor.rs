@@ -8,7 +8,7 @@ use crate::sparse::kernel::GROUP_CHANNELS;
 /// The bits per token that a block must save. Its products take about a tenth of the time that a
 /// mesh link needs for these bits, and state is restored far more often than it is fetched.
 /// `journal/sparse-codec.md` has the sizes and times for other values.
-const MIN_BLOCK_BITS: f64 = 0.45;
+const MIN_BLOCK_BITS: f64 = 0.4;
 /// Of rounding to integers.
 const ROUNDING_VARIANCE: f64 = 1.0 / 12.0;
 /// What rounding and clipping an input to 8 bits add, relative to its variance.
