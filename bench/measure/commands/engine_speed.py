@@ -15,15 +15,19 @@ import subprocess
 import sys
 import tempfile
 import time
+import urllib.request
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 from bench.harness.lab_mesh import (
     BINARY_DIRECTORY,
     MODEL_PATH,
+    TIMEOUT_S,
+    Answer,
     read_url,
     run_process,
     send_chat,
@@ -59,6 +63,8 @@ TOOLS: dict[str, tuple[dict[str, Any], str]] = {
 
 # By case: each sample's times in ms, for each llama-server and then the box.
 Samples = dict[str, list[list[float]]]
+# Sends a request in OpenAI's format to one server.
+Client = Callable[[dict[str, Any]], Answer]
 
 
 @contextmanager
@@ -84,6 +90,20 @@ def run_llama_server(arguments: argparse.Namespace, settings: list[str]) -> Iter
     with run_process(list(map(str, command)), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as server:
         wait_until(lambda: server.poll() is not None or read_url(f"{url}/health"), "llama-server is ready")
         yield url
+
+
+def send_ollama_chat(url: str, request: dict[str, Any]) -> Answer:
+    model = json.loads(read_url(f"{url}/api/tags"))["models"][0]["name"]
+    options = {"num_predict": request["max_tokens"], "temperature": request["temperature"]}
+    body = {"model": model, "messages": request["messages"], "tools": request.get("tools", []), "options": options}
+    text, first_token_s, start_time = "", None, time.monotonic()
+    with urllib.request.urlopen(f"{url}/api/chat", json.dumps(body).encode(), TIMEOUT_S) as response:
+        for chunk in map(json.loads, response):
+            text += chunk["message"]["content"]
+            if text and first_token_s is None:
+                first_token_s = time.monotonic() - start_time
+    total_s = time.monotonic() - start_time
+    return Answer(text, first_token_s or total_s, total_s, {"usage": {"completion_tokens": chunk["eval_count"]}})
 
 
 def list_text_cases(seed: int, token_count: int) -> Iterator[tuple[str, dict[str, Any]]]:
@@ -113,10 +133,10 @@ def format_samples(values: list[float]) -> str:
     return f"{statistics.median(values):.2f} ({min(values):.2f} to {max(values):.2f})"
 
 
-def measure_case(name: str, request: dict[str, Any], urls: list[str], samples: Samples) -> None:
+def measure_case(name: str, request: dict[str, Any], clients: list[Client], samples: Samples) -> None:
     answers = []
-    for url in urls:
-        answers.append(send_chat(url, request))
+    for send_request in clients:
+        answers.append(send_request(request))
         time.sleep(IDLE_TIME_S)
     counts = [answer.usage_chunk["usage"]["completion_tokens"] for answer in answers]
     print(json.dumps([name, counts, [round(answer.total_s, 3) for answer in answers]]), file=sys.stderr)
@@ -139,16 +159,19 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=min(4, len(os.sched_getaffinity(0))))
     parser.add_argument("--tokens", type=int, nargs="*", default=[1200, 4000], help="the system messages' lengths")
     parser.add_argument("--tools", action="store_true", help="also time complete tool calls")
+    parser.add_argument("--ollama", action="store_true", help="ask the box through the Ollama API")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3], help="one round each")
     arguments = parser.parse_args()
     samples: Samples = defaultdict(list)
     with ExitStack() as exit_stack:
         servers = [*(run_llama_server(arguments, settings) for settings in PEER_SETTINGS), run_box(arguments)]
-        urls = [exit_stack.enter_context(server) for server in servers]
+        *peer_urls, box_url = (exit_stack.enter_context(server) for server in servers)
+        clients: list[Client] = [partial(send_chat, url) for url in peer_urls]
+        clients.append(partial(send_ollama_chat if arguments.ollama else send_chat, box_url))
         for seed in arguments.seeds:
             cases = [case for token_count in arguments.tokens for case in list_text_cases(seed, token_count)]
             for name, request in cases + (list(list_tool_cases(seed)) if arguments.tools else []):
-                measure_case(name, request, urls, samples)
+                measure_case(name, request, clients, samples)
     print("| Case | Samples | llama-server (ms) | kvmesh (ms) | Ratio |\n| --- | --- | --- | --- | --- |")
     for name, rows in sorted(samples.items()):
         *peer_columns, box_ms = map(list, zip(*rows, strict=True))
