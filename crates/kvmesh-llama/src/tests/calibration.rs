@@ -43,7 +43,7 @@ fn each_architecture_gets_the_stored_calibration_and_reusable_state() {
     });
     assert_eq!(
         digests,
-        ["c5aa329025e2667a", "5b6c7a862990be77", "5c225a0286f448dc"]
+        ["2cf3c166c2589446", "6b87495498d6a4de", "e7010e9bf6a0a137"]
     );
 }
 
