@@ -164,14 +164,17 @@ def main() -> None:
     arguments = parser.parse_args()
     samples: Samples = defaultdict(list)
     with ExitStack() as exit_stack:
-        servers = [*(run_llama_server(arguments, settings) for settings in PEER_SETTINGS), run_box(arguments)]
-        *peer_urls, box_url = (exit_stack.enter_context(server) for server in servers)
-        clients: list[Client] = [partial(send_chat, url) for url in peer_urls]
-        clients.append(partial(send_ollama_chat if arguments.ollama else send_chat, box_url))
+        peer_urls = [exit_stack.enter_context(run_llama_server(arguments, settings)) for settings in PEER_SETTINGS]
         for seed in arguments.seeds:
-            cases = [case for token_count in arguments.tokens for case in list_text_cases(seed, token_count)]
-            for name, request in cases + (list(list_tool_cases(seed)) if arguments.tools else []):
-                measure_case(name, request, clients, samples)
+            series = [list_text_cases(seed, token_count) for token_count in arguments.tokens]
+            for cases in series + ([list_tool_cases(seed)] if arguments.tools else []):
+                # Like the peers, the box has only this text. An idle box would preload a more frequent one.
+                with run_box(arguments) as box_url:
+                    clients: list[Client] = [partial(send_chat, url) for url in peer_urls]
+                    clients.append(partial(send_ollama_chat if arguments.ollama else send_chat, box_url))
+                    time.sleep(IDLE_TIME_S)
+                    for name, request in cases:
+                        measure_case(name, request, clients, samples)
     print("| Case | Samples | llama-server (ms) | kvmesh (ms) | Ratio |\n| --- | --- | --- | --- | --- |")
     for name, rows in sorted(samples.items()):
         *peer_columns, box_ms = map(list, zip(*rows, strict=True))
