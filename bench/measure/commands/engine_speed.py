@@ -93,7 +93,7 @@ def run_llama_server(arguments: argparse.Namespace, settings: list[str]) -> Iter
 
 
 def send_ollama_chat(url: str, request: dict[str, Any]) -> Answer:
-    model = json.loads(read_url(f"{url}/api/tags"))["models"][0]["name"]
+    model = json.loads(read_url(f"{url}/api/tags") or "")["models"][0]["name"]
     options = {"num_predict": request["max_tokens"], "temperature": request["temperature"]}
     body = {"model": model, "messages": request["messages"], "tools": request.get("tools", []), "options": options}
     text, first_token_s, start_time = "", None, time.monotonic()
