@@ -10,6 +10,7 @@ pub mod decay;
 pub mod digest;
 pub mod eviction;
 pub mod fetch;
+pub mod file;
 pub mod filter;
 pub mod identity;
 #[cfg(feature = "decode-interceptor")]

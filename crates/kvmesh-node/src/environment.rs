@@ -15,6 +15,7 @@ use kvmesh_platform::Platform;
 use kvmesh_store::Store;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
+use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::policy::Policy;
@@ -47,6 +48,9 @@ pub struct Environment {
     pub peers: Option<Peers>,
     #[new(default)]
     pub padding: TimePadding,
+    /// The transfers of blocks in both directions, to which a rollout's chunks yield.
+    #[new(default)]
+    pub block_transfer_count: watch::Sender<usize>,
     /// The total of earlier runs.
     previous_uptime_s: f64,
     #[new(value = "Instant::now()")]

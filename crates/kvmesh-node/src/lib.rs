@@ -4,6 +4,7 @@ mod background;
 mod cache;
 mod client_profiles;
 mod demand;
+pub mod distribution;
 mod environment;
 mod household;
 mod mesh_records;

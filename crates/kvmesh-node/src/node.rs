@@ -14,6 +14,7 @@ use kvmesh_platform::Platform;
 use kvmesh_store::Store;
 use rand::RngExt;
 
+use crate::distribution::Files;
 use crate::prompt::request::{Completion, CompletionRequest, SubmitError};
 use crate::startup::{NodeConfig, NodeState};
 use crate::status::{NodeStatus, TemplateStatus};
@@ -154,6 +155,10 @@ impl Node {
 
     pub fn store(&self) -> &Store {
         &self.0.env.store
+    }
+
+    pub fn files(&self) -> &Files {
+        &self.0.files
     }
 
     pub fn mesh(&self) -> Option<&Mesh> {

@@ -28,6 +28,7 @@ use crate::demand::rendezvous;
 use crate::demand::rendezvous::client::RendezvousClient;
 use crate::demand::rendezvous::server::RendezvousServer;
 use crate::demand::texts::TextExchange;
+use crate::distribution::Files;
 use crate::environment::{Environment, Peers};
 use crate::household::Household;
 use crate::mesh_records::RecordFollower;
@@ -88,6 +89,7 @@ pub struct NodeState {
     pub withdrawer: Arc<Withdrawer>,
     pub maintenance: Arc<Maintenance>,
     pub legacy_recovery: Arc<LegacyRecovery>,
+    pub files: Files,
 }
 
 impl NodeState {
@@ -449,6 +451,7 @@ impl NodeState {
         platform.spawn(legacy_recovery.clone().recompute_legacy_blocks());
         platform.spawn(maintenance.clone().save_blocklist_changes());
         Self {
+            files: Files::start(env.clone()),
             env,
             templates,
             trust,

@@ -30,6 +30,16 @@ pub trait Disk: Send + Sync {
     /// Creates its directory, durably, if needed. With `sync`, fsyncs the content.
     async fn write(&self, path: &str, parts: Vec<Bytes>, sync: bool) -> io::Result<()>;
 
+    /// Returns `length` bytes from `offset`. Fails with `UnexpectedEof` if the file ends earlier.
+    async fn read_range(&self, _path: &str, _offset: u64, _length: usize) -> io::Result<Bytes> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// Writes `content` at `offset` and fsyncs the file. Creates the file like [`Disk::write`].
+    async fn write_range(&self, _path: &str, _offset: u64, _content: Bytes) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
     async fn rename(&self, source: &str, destination: &str) -> io::Result<()>;
 
     async fn remove(&self, path: &str) -> io::Result<()>;

@@ -253,6 +253,22 @@ impl Disk for DiskScheduler {
         .await
     }
 
+    async fn read_range(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
+        let (disk, path) = (self.device.clone(), path.to_owned());
+        let accesses = vec![Access::Read(path.clone())];
+        let operation = async move { disk.read_range(&path, offset, length).await }.boxed();
+        let queue = Some(&self.background_queue);
+        self.run_queued(queue, accesses, READ_TIMEOUT, operation)
+            .await
+    }
+
+    async fn write_range(&self, path: &str, offset: u64, content: Bytes) -> io::Result<()> {
+        self.run_write(&[path], |disk, path| async move {
+            disk.write_range(&path, offset, content).await
+        })
+        .await
+    }
+
     async fn rename(&self, source: &str, destination: &str) -> io::Result<()> {
         let paths = [source, destination];
         let destination = destination.to_owned();

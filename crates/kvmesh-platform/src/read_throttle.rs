@@ -36,12 +36,8 @@ struct ThrottledDisk<F> {
     last_read_end: Mutex<Instant>,
 }
 
-#[async_trait]
-impl<F: Fn(&str) -> usize + Send + Sync> Disk for ThrottledDisk<F> {
-    async fn read(&self, path: &str) -> io::Result<Bytes> {
-        let request_time = Instant::now();
-        let content = self.device.read(path).await?;
-        let size_bytes = content.len() + (self.count_padding_bytes)(path);
+impl<F> ThrottledDisk<F> {
+    async fn delay_read(&self, request_time: Instant, size_bytes: usize) {
         let duration = Duration::from_secs_f64(size_bytes as f64 / self.bytes_per_s);
         let end_time = {
             let mut last_read_end = self.last_read_end.lock();
@@ -49,11 +45,32 @@ impl<F: Fn(&str) -> usize + Send + Sync> Disk for ThrottledDisk<F> {
             *last_read_end
         };
         sleep_until(end_time).await;
+    }
+}
+
+#[async_trait]
+impl<F: Fn(&str) -> usize + Send + Sync> Disk for ThrottledDisk<F> {
+    async fn read(&self, path: &str) -> io::Result<Bytes> {
+        let request_time = Instant::now();
+        let content = self.device.read(path).await?;
+        let size_bytes = content.len() + (self.count_padding_bytes)(path);
+        self.delay_read(request_time, size_bytes).await;
         Ok(content)
     }
 
     async fn write(&self, path: &str, parts: Vec<Bytes>, sync: bool) -> io::Result<()> {
         self.device.write(path, parts, sync).await
+    }
+
+    async fn read_range(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
+        let request_time = Instant::now();
+        let content = self.device.read_range(path, offset, length).await?;
+        self.delay_read(request_time, length).await;
+        Ok(content)
+    }
+
+    async fn write_range(&self, path: &str, offset: u64, content: Bytes) -> io::Result<()> {
+        self.device.write_range(path, offset, content).await
     }
 
     async fn rename(&self, source: &str, destination: &str) -> io::Result<()> {

@@ -40,10 +40,12 @@ pub enum ReadFault {
     Hang,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct File {
     parts: Arc<[Bytes]>,
     is_synced: bool,
+    /// The offsets and lengths of range writes that a power loss may zero.
+    unsynced_ranges: Vec<(usize, usize)>,
 }
 
 impl File {
@@ -56,6 +58,26 @@ impl File {
             [part] => part.clone(),
             parts => parts.concat().into(),
         }
+    }
+
+    /// The pieces of `parts` that are within `range`.
+    fn slice_parts(&self, range: Range<usize>) -> impl Iterator<Item = Bytes> {
+        let mut part_start = 0;
+        self.parts.iter().filter_map(move |part| {
+            let clamp = |offset: usize| offset.saturating_sub(part_start).min(part.len());
+            let (start, end) = (clamp(range.start), clamp(range.end));
+            part_start += part.len();
+            (start < end).then(|| part.slice(start..end))
+        })
+    }
+
+    fn replace_range(&mut self, offset: usize, content: Bytes) {
+        let gap = vec![0; offset.saturating_sub(self.count_bytes() as usize)];
+        let suffix = self.slice_parts(offset + content.len()..usize::MAX);
+        let parts = (self.slice_parts(0..offset))
+            .chain([gap.into(), content])
+            .chain(suffix);
+        self.parts = parts.filter(|part| !part.is_empty()).collect();
     }
 
     /// Keeps a random prefix, and either drops or zeroes the rest.
@@ -175,11 +197,31 @@ impl State {
                     .chain(groups)
                     .map(copy_group)
                     .collect(),
-                is_synced: false,
+                ..File::default()
             };
             self.check_capacity(file.count_bytes())?;
             self.set_content(path, file.clone());
             Ok(file)
+        })
+    }
+
+    /// Stores `content` as unsynced, like [`Self::start_write`].
+    fn start_range_write(&mut self, path: &str, offset: usize, content: &[u8]) -> io::Result<()> {
+        allocate_for(None, || {
+            let mut file = self.files.get(path).cloned().unwrap_or(File {
+                is_synced: true,
+                ..File::default()
+            });
+            let end = (offset + content.len()) as u64;
+            self.check_capacity(end.saturating_sub(file.count_bytes()))?;
+            let copy = match &self.pool {
+                Some(pool) => pool.intern_part(content),
+                None => Bytes::copy_from_slice(content),
+            };
+            file.replace_range(offset, copy);
+            file.unsynced_ranges.push((offset, content.len()));
+            self.set_content(path, file);
+            Ok(())
         })
     }
 
@@ -277,6 +319,12 @@ impl SimDisk {
             file.tear(&mut state.rng);
             file.is_synced = true;
         }
+        for file in state.files.values_mut() {
+            for (offset, length) in std::mem::take(&mut file.unsynced_ranges) {
+                let kept_bytes = state.rng.random_range(0..=length);
+                file.replace_range(offset + kept_bytes, vec![0; length - kept_bytes].into());
+            }
+        }
     }
 
     /// The paths that start with `prefix`, in order.
@@ -323,6 +371,7 @@ impl SimDisk {
             Some(File {
                 parts: [content].into(),
                 is_synced: true,
+                ..File::default()
             }),
         );
     }
@@ -396,6 +445,34 @@ impl Disk for SimDisk {
         state.written_bytes += file.count_bytes();
         state.set_content(path, file);
         result
+    }
+
+    async fn read_range(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
+        self.wait_for_latency().await;
+        self.apply_read_fault(path).await?;
+        let state = &mut *self.0.lock();
+        state.inject_read_error(path)?;
+        let range = offset as usize..offset as usize + length;
+        let content = Vec::from_iter(state.get_file(path)?.slice_parts(range)).concat();
+        if content.len() < length {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        Ok(content.into())
+    }
+
+    async fn write_range(&self, path: &str, offset: u64, content: Bytes) -> io::Result<()> {
+        let period = self.0.lock().enqueue_operation();
+        wait_until(period.start).await;
+        (self.0.lock()).start_range_write(path, offset as usize, &content)?;
+        wait_until(period.end).await;
+        let state = &mut *self.0.lock();
+        state.inject_write_error(path)?;
+        state.written_bytes += content.len() as u64;
+        if let Some(file) = state.files.get_mut(path) {
+            // A later fsync does not repeat a failed write of another range.
+            (file.unsynced_ranges).retain(|range| *range != (offset as usize, content.len()));
+        }
+        Ok(())
     }
 
     async fn rename(&self, source: &str, destination: &str) -> io::Result<()> {

@@ -10,7 +10,7 @@ use crate::format::BLOCK_DIRECTORY;
 use crate::state::StoreState;
 
 /// Exceeds the records of a large mesh, including their revisions.
-const MAX_RESERVE_BYTES: u64 = 128 << 20;
+pub const MAX_RESERVE_BYTES: u64 = 128 << 20;
 /// The store's own writes do not change the result, so it only has to follow other files.
 const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 

@@ -35,6 +35,7 @@ use kvmesh_core::key::BlockId;
 
 pub use cipher::{Cipher, ENCRYPTED_MAGIC, KEY_DIRECTORY};
 pub use format::{BLOCK_DIRECTORY, verify_block_file};
+pub use free_space::MAX_RESERVE_BYTES;
 pub use legacy::LegacyBlock;
 pub use store::Store;
 

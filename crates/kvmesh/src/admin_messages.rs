@@ -8,6 +8,8 @@ use crate::status::site::GatewayTokens;
 pub const BUILDING_PATH: &str = "/admin/building";
 pub const GRANT_PATH: &str = "/admin/grant";
 pub const COMMAND_PATH: &str = "/admin/mesh/command";
+/// `POST FILES_PATH/HASH/INDEX` takes one encoded chunk, and returns the index of the next.
+pub const FILES_PATH: &str = "/admin/files";
 pub const PREVIEW_PATH: &str = "/admin/mesh/preview";
 pub const PROFILE_PREVIEW_PATH: &str = "/admin/clients/preview";
 pub const RECORDING_PATH: &str = "/admin/clients/recording";

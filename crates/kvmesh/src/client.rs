@@ -188,6 +188,15 @@ impl Client {
         self.parse_body(self.post_json(path, body)?, path)
     }
 
+    pub fn exchange_bytes<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &[u8],
+    ) -> anyhow::Result<T> {
+        let request = self.authorize(self.agent.post(format!("{}{path}", self.url)));
+        self.parse_body(self.check_response(request.send(body))?, path)
+    }
+
     fn parse_body<T: DeserializeOwned>(&self, body: Body, path: &str) -> anyhow::Result<T> {
         let bytes = body
             .into_with_config()

@@ -10,6 +10,7 @@ mod commands;
 pub mod config;
 mod config_options;
 pub mod data_directory;
+pub mod file_upload;
 mod home_directory;
 mod http_server;
 mod http_socket;

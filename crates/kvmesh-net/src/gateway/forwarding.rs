@@ -64,6 +64,21 @@ impl Gateway {
         join_all(results).await.into_iter().flatten().collect()
     }
 
+    /// Returns the gateways of other zones that respond, or none unless this box is a gateway.
+    pub async fn identify_foreign_gateways(&self) -> Vec<NodeId> {
+        let zones = (self.list_zones().into_iter())
+            .filter(|(id, _)| *id != self.get_local_zone_id() && self.is_listed());
+        let results = zones.flat_map(|(id, zone)| {
+            let addresses = zone.list_addresses().into_iter();
+            addresses.map(move |address| self.identify_gateway(id, address))
+        });
+        join_all(results).await.into_iter().flatten().collect()
+    }
+
+    pub fn is_foreign_peer(&self, peer: &NodeId) -> bool {
+        self.state.boundary.contains_peer(peer)
+    }
+
     /// Returns the first route to `zone` that works, and whose gateways are not in `excluded_ids`.
     pub(crate) async fn find_route(
         &self,

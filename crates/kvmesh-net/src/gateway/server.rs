@@ -99,7 +99,7 @@ impl Gateway {
     }
 
     /// Fails unless `peer` is a listed gateway of another zone.
-    async fn authorize_gateway(&self, peer: &NodeId) -> Result<(), ChangeError> {
+    pub async fn authorize_gateway(&self, peer: &NodeId) -> Result<(), ChangeError> {
         let is_listed = || {
             let foreign_peer = self.state.boundary.get_peer(peer);
             let zone = foreign_peer.and_then(|foreign_peer| self.get_zone(foreign_peer.zone));

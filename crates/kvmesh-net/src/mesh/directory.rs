@@ -67,7 +67,9 @@ impl PeerDirectory for Mutex<State> {
     fn may_serve(&self, peer: &NodeId, service: Service) -> bool {
         let state = self.lock();
         match service {
-            _ if state.zone_boundary.contains_peer(peer) => service == Service::Gateway,
+            _ if state.zone_boundary.contains_peer(peer) => {
+                matches!(service, Service::Gateway | Service::Files)
+            }
             // The sessions of an expelled box outlast its membership until the driver runs.
             _ if state.records.is_revoked(peer) || state.removed_peers.contains(peer) => false,
             // The mesh and the log filter their messages, and neighbor discovery carries only distances.

@@ -262,9 +262,9 @@ impl QuicEndpoint {
     async fn dispatch_stream(self: Arc<Self>, mut stream: Stream) {
         if let Ok(Some(service_code)) =
             tokio::time::timeout(ACCEPT_TIMEOUT, stream.read_service_code()).await
-            && (service_code == Service::Blocks as u8) == (self.class == TrafficClass::Block)
-            && Service::from_code(service_code)
-                .is_some_and(|service| self.directory.may_serve(&stream.peer(), service))
+            && let Some(service) = Service::from_code(service_code)
+            && service.is_bulk() == (self.class == TrafficClass::Block)
+            && self.directory.may_serve(&stream.peer(), service)
             && (self.stream_sink.limiter).admit_message(stream.peer(), Some(service_code))
         {
             self.stream_sink.queues.try_push(service_code, stream);

@@ -163,7 +163,7 @@ impl Transport {
             }
             let address = self.datagrams.sessions.lock().get_address(&peer);
             let address = address.ok_or_else(|| fail("no address is known".to_owned()))?;
-            let endpoint = if service == Service::Blocks {
+            let endpoint = if service.is_bulk() {
                 &self.block_endpoint
             } else {
                 &self.control_endpoint

@@ -69,6 +69,7 @@ impl PeerLimiter {
                 code if code == Service::Records as usize => RECORD_MESSAGE_LIMIT,
                 code if code == Service::Log as usize => LOG_MESSAGE_LIMIT,
                 code if code == Service::Gateway as usize => LOG_MESSAGE_LIMIT,
+                code if code == Service::Files as usize => LOG_MESSAGE_LIMIT,
                 code if code == Service::Summaries as usize => SUMMARY_MESSAGE_LIMIT,
                 _ => DEFAULT_MESSAGE_LIMIT,
             }))

@@ -19,7 +19,6 @@ pub enum Service {
     Join = 1,
     Neighbors = 2,
     Summaries = 3,
-    /// The only service whose streams are block traffic.
     Blocks = 4,
     Rendezvous = 5,
     Texts = 6,
@@ -27,8 +26,10 @@ pub enum Service {
     /// Free for protocols that the lab injects.
     Extension = 8,
     Log = 9,
-    /// The only service that a box of another zone gets. It has only streams.
+    /// Has only streams. A box of another zone gets this service and `Files`.
     Gateway = 10,
+    /// The files of rollouts.
+    Files = 11,
 }
 
 impl Service {
@@ -44,7 +45,13 @@ impl Service {
         Self::Extension,
         Self::Log,
         Self::Gateway,
+        Self::Files,
     ];
+
+    /// Whether its streams are block traffic.
+    pub(super) fn is_bulk(self) -> bool {
+        matches!(self, Self::Blocks | Self::Files)
+    }
 
     pub(super) fn from_code(service_code: u8) -> Option<Self> {
         Self::ALL
@@ -53,7 +60,7 @@ impl Service {
     }
 }
 
-pub(super) const SERVICE_COUNT: usize = Service::Gateway as usize + 1;
+pub(super) const SERVICE_COUNT: usize = Service::Files as usize + 1;
 
 /// One bounded queue per service. It buffers from the start, before the service takes its receiver.
 pub(super) struct ServiceQueues<Item> {

@@ -15,6 +15,7 @@ use kvmesh_core::key::{BlockId, Scope};
 use kvmesh_core::trace::LookupId;
 use kvmesh_net::neighbors::LinkState;
 use kvmesh_net::transport::{Service, Stream, TransportError};
+use kvmesh_platform::Deferral;
 use rand::RngExt;
 
 use super::messages::{Request, Response, STALL_TIMEOUT, SliceRange};
@@ -54,6 +55,7 @@ pub struct Download<'a> {
     pub certificate: Option<Arc<Certificate>>,
     /// Of all slices so far.
     pub received_bytes: usize,
+    _deferral: Deferral,
 }
 
 impl<'a> Download<'a> {
@@ -96,6 +98,7 @@ impl<'a> Download<'a> {
             stream,
             certificate: None,
             received_bytes: 0,
+            _deferral: Deferral::new(&env.block_transfer_count),
         })
     }
 

@@ -15,6 +15,7 @@ use kvmesh_core::key::MAX_TEMPLATE_BLOCKS;
 use kvmesh_core::key::{BlockKey, Scope};
 use kvmesh_core::trace::Event;
 use kvmesh_net::transport::{Stream, TransportError};
+use kvmesh_platform::Deferral;
 use kvmesh_platform::rate_limiter::RateLimiter;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
@@ -131,6 +132,7 @@ impl UploadServer {
             let other_holder = self.find_other_holder(&ranges.first()?.key, requester);
             return write_frame(stream, encode(&Response::Busy { other_holder }).into()).await;
         };
+        let _deferral = Deferral::new(&uploader.env.block_transfer_count);
         let mut sent_certificate: Option<Certificate> = None;
         for range in ranges {
             // A block without a certificate is withdrawn, or not signed yet.

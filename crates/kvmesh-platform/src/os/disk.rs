@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, ErrorKind, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -49,6 +49,27 @@ impl OsDisk {
         })
         .await?
     }
+
+    /// Like [`Self::run_blocking`], after the directory of `path` exists durably.
+    async fn run_write(
+        &self,
+        path: &str,
+        operation: impl FnOnce(&Path) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
+        let synced_directories = self.synced_directories.clone();
+        self.run_blocking(path, move |path| {
+            let (directory, mut synced_directories) = (get_parent(path), synced_directories.lock());
+            if !(directory.exists() && synced_directories.contains(directory)) {
+                synced_directories.remove(directory);
+                remove_empty_directory(directory)?;
+                create_directory(directory)?;
+                synced_directories.insert(directory.to_owned());
+            }
+            drop(synced_directories);
+            operation(path)
+        })
+        .await
+    }
 }
 
 #[async_trait]
@@ -60,17 +81,24 @@ impl Disk for OsDisk {
     }
 
     async fn write(&self, path: &str, parts: Vec<Bytes>, sync: bool) -> io::Result<()> {
-        let synced_directories = self.synced_directories.clone();
+        self.run_write(path, move |path| write_file(path, &parts, sync))
+            .await
+    }
+
+    async fn read_range(&self, path: &str, offset: u64, length: usize) -> io::Result<Bytes> {
         self.run_blocking(path, move |path| {
-            let (directory, mut synced_directories) = (get_parent(path), synced_directories.lock());
-            if !(directory.exists() && synced_directories.contains(directory)) {
-                synced_directories.remove(directory);
-                remove_empty_directory(directory)?;
-                create_directory(directory)?;
-                synced_directories.insert(directory.to_owned());
-            }
-            drop(synced_directories);
-            write_file(path, &parts, sync)
+            let mut content = vec![0; length];
+            File::open(path)?.read_exact_at(&mut content, offset)?;
+            Ok(content.into())
+        })
+        .await
+    }
+
+    async fn write_range(&self, path: &str, offset: u64, content: Bytes) -> io::Result<()> {
+        self.run_write(path, move |path| {
+            let file = open_for_writing(path, false)?;
+            file.write_all_at(&content, offset)?;
+            file.sync_data()
         })
         .await
     }
@@ -131,13 +159,17 @@ fn read_file(path: &Path, max_file_bytes: u64) -> io::Result<Bytes> {
     Ok(content.into())
 }
 
-fn write_file(path: &Path, parts: &[Bytes], sync: bool) -> io::Result<()> {
-    let mut file = OpenOptions::new()
+fn open_for_writing(path: &Path, truncates: bool) -> io::Result<File> {
+    OpenOptions::new()
         .write(true)
         .create(true)
-        .truncate(true)
+        .truncate(truncates)
         .mode(0o600)
-        .open(path)?;
+        .open(path)
+}
+
+fn write_file(path: &Path, parts: &[Bytes], sync: bool) -> io::Result<()> {
+    let mut file = open_for_writing(path, true)?;
     parts.iter().try_for_each(|part| file.write_all(part))?;
     if sync { file.sync_all() } else { Ok(()) }
 }

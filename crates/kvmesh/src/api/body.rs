@@ -34,14 +34,7 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for JsonBody<T> {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, _: &S) -> Result<Self, ApiError> {
-        let mut bytes = tokio::time::timeout(BODY_TIMEOUT, read_body(request))
-            .await
-            .map_err(|_| {
-                ApiError::new(
-                    StatusCode::REQUEST_TIMEOUT,
-                    format!("the request body did not arrive within {BODY_TIMEOUT:?}"),
-                )
-            })??;
+        let mut bytes = receive_body(request).await?;
         replace_lone_surrogates(&mut bytes);
         // `curl -d @FILE` sends the byte order mark that some editors write.
         let json = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
@@ -57,6 +50,17 @@ impl<T: DeserializeOwned, S: Sync> FromRequest<S> for JsonBody<T> {
         restore_call_digits(&mut value, json);
         parse_object(&value).map(Self)
     }
+}
+
+pub async fn receive_body(request: Request) -> Result<Vec<u8>, ApiError> {
+    tokio::time::timeout(BODY_TIMEOUT, read_body(request))
+        .await
+        .map_err(|_| {
+            ApiError::new(
+                StatusCode::REQUEST_TIMEOUT,
+                format!("the request body did not arrive within {BODY_TIMEOUT:?}"),
+            )
+        })?
 }
 
 /// Deserializes `value`. The error names the path of the invalid field.

@@ -8,6 +8,7 @@ mod conversation;
 mod dashboard;
 mod error;
 mod field_names;
+mod files;
 mod generation;
 mod household_cost;
 mod json_limits;
@@ -135,6 +136,7 @@ pub async fn create_router(
         .merge(ollama::create_router())
         .merge(dashboard::create_router())
         .merge(management::create_router())
+        .merge(files::create_router())
         .merge(named_templates::create_router())
         .merge(household_cost::create_router())
         .merge(recording::create_router())

@@ -1,0 +1,306 @@
+//! Extends a file's verified prefix, from flash or from a peer. One loop resumes and repairs.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kvmesh_core::codec::decode;
+use kvmesh_core::identity::NodeId;
+use kvmesh_net::transport::{Priority, Stream};
+use kvmesh_platform::timing::add_jitter;
+use rand::rngs::StdRng;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::airtime::MAX_YIELD_TIME;
+use super::chunk::{MAX_ENCODED_CHUNK_BYTES, VerifiedChunk, count_chunks, verify_chunk};
+use super::messages::{
+    KEEP_ALIVE_INTERVAL, MAX_MESSAGE_BYTES, Request, Response, STALL_TIMEOUT, TRANSFER_TIMEOUT,
+};
+use super::sources::Sources;
+use super::{AddError, Distributor, FileState, Transfer, storage};
+
+/// Between two verifications of a complete file.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(86_400);
+const DISK_RETRY_INTERVAL: Duration = Duration::from_secs(10);
+/// After a chunk from the operator's command, the box expects the next one from it for this long.
+const ADDITION_TIMEOUT: Duration = Duration::from_secs(10);
+/// All boxes begin to search at once, usually before any has the file. Each failure doubles both.
+const FIRST_SEARCH_WIDTH: usize = 4;
+const FIRST_SEARCH_DELAY: Duration = Duration::from_secs(30);
+const MAX_SEARCH_DOUBLINGS: u32 = 6;
+/// A box looks for a faster source after 2, 4, 8 and so on chunks from one, and then at this interval.
+const MAX_COMPARISON_INTERVAL_CHUNKS: u64 = 128;
+
+pub fn start_transfer(distributor: Arc<Distributor>, transfer: Arc<Transfer>) {
+    let platform = distributor.env.platform.clone();
+    let sources = distributor.env.mesh.clone().map(|mesh| Sources {
+        distributor: distributor.clone(),
+        transfer: transfer.clone(),
+        mesh,
+    });
+    if let Some(sources) = sources.clone() {
+        let removal = transfer.removal.clone();
+        platform.spawn(async move {
+            _ = run_until(removal.cancelled(), sources.run_announcements()).await
+        });
+    }
+    let downloader = Downloader {
+        distributor,
+        transfer,
+        sources,
+        source: None,
+        source_chunk_count: 0,
+        failed_peers: BTreeSet::new(),
+        failed_search_count: 0,
+        rng: platform.fork_rng(),
+    };
+    platform.spawn(downloader.run_transfer());
+}
+
+/// Returns `None` if `interruption` resolves first.
+async fn run_until<F: Future>(interruption: impl Future, future: F) -> Option<F::Output> {
+    tokio::select! {
+        biased;
+        _ = interruption => None,
+        output = future => Some(output),
+    }
+}
+
+/// Resolves once the file is no longer required, or its prefix has another length than `chunk_count`.
+async fn wait_for_change(transfer: &Transfer, chunk_count: u64) {
+    let mut counts = transfer.chunk_count.subscribe();
+    let change = async { _ = counts.wait_for(|count| *count != chunk_count).await };
+    run_until(transfer.removal.cancelled(), change).await;
+}
+
+struct Downloader {
+    distributor: Arc<Distributor>,
+    transfer: Arc<Transfer>,
+    /// `None` on a box that is not enrolled.
+    sources: Option<Sources>,
+    source: Option<NodeId>,
+    /// The chunks that `source` has sent.
+    source_chunk_count: u64,
+    /// Those that did not send the next chunk. They get another attempt after a backoff or a success.
+    failed_peers: BTreeSet<NodeId>,
+    failed_search_count: u32,
+    rng: StdRng,
+}
+
+impl Downloader {
+    async fn run_transfer(mut self) {
+        let (distributor, transfer) = (self.distributor.clone(), self.transfer.clone());
+        while !transfer.removal.is_cancelled() {
+            let index = transfer.get_chunk_count();
+            let change = wait_for_change(&transfer, index);
+            if index == count_chunks(&transfer.id) {
+                if self.finish_file().await {
+                    run_until(change, self.scrub_file()).await;
+                }
+            } else if (storage::read_chunk(distributor.env.store.disk(), &transfer.id, index).await)
+                .is_some()
+            {
+                transfer.record_chunk(index);
+            } else if let Some(Some(chunk)) = run_until(change, self.obtain_chunk(index)).await {
+                // After a failed fsync, the chunk would read as intact, so this must not read it first.
+                while let Err(error) = distributor.store_chunk(&transfer, &chunk).await {
+                    self.report_failure(error.into()).await;
+                }
+            }
+        }
+    }
+
+    /// Returns whether the file is complete.
+    async fn finish_file(&self) -> bool {
+        let (distributor, transfer) = (&self.distributor, &self.transfer);
+        let guard = distributor.write_lock.lock().await;
+        if transfer.removal.is_cancelled() {
+            return false;
+        }
+        let result = storage::finish_file(distributor.env.store.disk(), &transfer.id).await;
+        drop(guard);
+        match result {
+            Ok(true) if transfer.get_chunk_count() == count_chunks(&transfer.id) => {
+                distributor.set_state(transfer, FileState::Complete);
+                return true;
+            }
+            Ok(true) => {}
+            Ok(false) => distributor.truncate_prefix(transfer, 0),
+            Err(error) => self.report_failure(error.into()).await,
+        }
+        false
+    }
+
+    async fn scrub_file(&mut self) {
+        sleep(add_jitter(SCRUB_INTERVAL, &mut self.rng)).await;
+        for index in 0..count_chunks(&self.transfer.id) {
+            if (self
+                .distributor
+                .read_held_chunk(&self.transfer, index)
+                .await)
+                .is_none()
+            {
+                return;
+            }
+        }
+    }
+
+    /// Sets the state, and waits before the next attempt.
+    async fn report_failure(&self, error: AddError) {
+        let state = match &error {
+            AddError::NoSpace { missing_bytes } => FileState::NoSpace {
+                missing_bytes: *missing_bytes,
+            },
+            error => FileState::DiskError(error.to_string()),
+        };
+        if std::mem::discriminant(&*self.transfer.state.lock()) != std::mem::discriminant(&state) {
+            tracing::warn!("cannot store {}: {error}", self.transfer.id.get_path());
+        }
+        self.distributor.set_state(&self.transfer, state);
+        sleep(DISK_RETRY_INTERVAL).await;
+    }
+
+    /// Makes one attempt, which a change of the airtime share ends.
+    async fn obtain_chunk(&mut self, index: u64) -> Option<VerifiedChunk> {
+        let addition_time = self.transfer.addition_time.lock().take();
+        if let Some(time) = addition_time {
+            sleep_until(time + ADDITION_TIMEOUT).await;
+        }
+        let mut shares = self.transfer.airtime_share.subscribe();
+        let airtime_share = *shares.borrow();
+        let attempt = async {
+            let Some(sources) = self.sources.clone().filter(|_| airtime_share > 0.0) else {
+                self.distributor
+                    .set_state(&self.transfer, FileState::Paused);
+                return std::future::pending().await;
+            };
+            if let Err(error) = self.distributor.check_space(&self.transfer).await {
+                self.report_failure(error).await;
+                return None;
+            }
+            self.download_chunk(&sources, index, airtime_share).await
+        };
+        run_until(shares.changed(), attempt).await?
+    }
+
+    async fn download_chunk(
+        &mut self,
+        sources: &Sources,
+        index: u64,
+        airtime_share: f64,
+    ) -> Option<VerifiedChunk> {
+        let source = match self.source {
+            Some(source) => source,
+            None => self.search_source(sources, index).await?,
+        };
+        let Some(chunk) = fetch_chunk(sources, source, index, airtime_share).await else {
+            self.failed_peers.insert(source);
+            self.source = None;
+            return None;
+        };
+        self.failed_peers.clear();
+        (self.source, self.failed_search_count) = (Some(source), 0);
+        self.source_chunk_count += 1;
+        let count = self.source_chunk_count;
+        if (count > 1 && count.is_power_of_two())
+            || count.is_multiple_of(MAX_COMPARISON_INTERVAL_CHUNKS)
+        {
+            // This box has yet to store the chunk, so a holder of it is not downstream of this box.
+            let candidates = sources.list_faster_neighbors(&source);
+            if let Some(holder) = sources.find_holder(candidates, index).await {
+                (self.source, self.source_chunk_count) = (Some(holder), 0);
+            }
+        }
+        Some(chunk)
+    }
+
+    /// Returns `None` after a backoff, which an offer ends.
+    async fn search_source(&mut self, sources: &Sources, index: u64) -> Option<NodeId> {
+        let factor = 1 << self.failed_search_count.min(MAX_SEARCH_DOUBLINGS);
+        // The source of a running transfer may have been the only link to the holders.
+        let min_width = if self.source_chunk_count > 0 {
+            self.distributor.env.list_neighbor_rates().len()
+        } else {
+            0
+        };
+        let mut candidates = sources
+            .list_candidates(min_width.max(FIRST_SEARCH_WIDTH * factor))
+            .await;
+        candidates.retain(|peer| !self.failed_peers.contains(peer));
+        if let Some(holder) = sources.find_holder(candidates, index).await {
+            self.source_chunk_count = 0;
+            return Some(holder);
+        }
+        self.distributor
+            .set_state(&self.transfer, FileState::NoSource);
+        let delay = add_jitter(FIRST_SEARCH_DELAY * factor as u32, &mut self.rng);
+        if timeout(delay, self.transfer.offer_wakeup.notified())
+            .await
+            .is_err()
+        {
+            self.failed_search_count += 1;
+        }
+        self.failed_peers.clear();
+        None
+    }
+}
+
+async fn fetch_chunk(
+    sources: &Sources,
+    source: NodeId,
+    index: u64,
+    airtime_share: f64,
+) -> Option<VerifiedChunk> {
+    let (budget, id) = (&sources.distributor.budget, &sources.transfer.id);
+    let _guard = budget.request_lock.lock().await;
+    sleep(budget.get_debt(airtime_share)).await;
+    budget.yield_to_prompts().await;
+    let transport = sources.mesh.transport();
+    let permit = transport
+        .acquire_permit(Some(&source), Priority::Background)
+        .await;
+    transport.charge_permit(permit, MAX_ENCODED_CHUNK_BYTES);
+    let mut stream = sources
+        .send_request(
+            source,
+            Request::Chunk {
+                hash: id.hash,
+                index,
+            },
+        )
+        .await?;
+    // A source that keeps this box's pace gets the chunk within one interval.
+    let interval = budget
+        .estimate_chunk_interval(airtime_share)
+        .unwrap_or_default();
+    timeout(interval + MAX_YIELD_TIME, wait_for_chunk(&mut stream))
+        .await
+        .ok()??;
+    let start_time = Instant::now();
+    let read = stream.read_frame(MAX_ENCODED_CHUNK_BYTES, STALL_TIMEOUT);
+    let encoded = timeout(TRANSFER_TIMEOUT, read).await.ok()?.ok()??;
+    budget.charge_transfer(start_time, sources.mesh.gateway().is_foreign_peer(&source));
+    let chunk = verify_chunk(id, index, encoded);
+    if chunk.is_none() {
+        tracing::warn!(
+            ?source,
+            "received an invalid chunk {index} of {}",
+            id.get_path()
+        );
+    }
+    chunk
+}
+
+async fn wait_for_chunk(stream: &mut Stream) -> Option<()> {
+    loop {
+        // The stream's own stall probes would cost more airtime than the holder's keep-alives.
+        let read = stream.read_frame(MAX_MESSAGE_BYTES, Duration::MAX);
+        let frame = timeout(KEEP_ALIVE_INTERVAL + STALL_TIMEOUT, read)
+            .await
+            .ok()?
+            .ok()??;
+        if let Response::Chunk = decode(&frame).ok()? {
+            return Some(());
+        }
+    }
+}
