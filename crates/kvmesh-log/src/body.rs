@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::blob::{BlobRef, MAX_BLOB_BYTES};
 use crate::id::{EntryId, NameHash};
-use crate::values::{NameCheckpoint, Note, Zone};
+use crate::values::{NameCheckpoint, Note, Rollout, RolloutKind, Zone};
 
 /// Of each list in an entry.
 pub const MAX_LIST_LENGTH: usize = 256;
@@ -53,6 +53,8 @@ pub enum Key {
     Zone(ZoneId),
     /// The closures of this invitation.
     Roster(PublicKey),
+    /// The model or the settings of every box.
+    Rollout(RolloutKind),
 }
 
 impl Key {
@@ -63,6 +65,7 @@ impl Key {
             | Self::StagedTemplate(_)
             | Self::TemplateNote(_)
             | Self::ClientProfile(_)
+            | Self::Rollout(_)
             | Self::Zone(_) => true,
             Self::Quorum(_)
             | Self::Roster(_)
@@ -105,6 +108,7 @@ impl Key {
             Self::Quorum(_)
             | Self::Roster(_)
             | Self::Zone(_)
+            | Self::Rollout(_)
             | Self::KeptNames(_)
             | Self::TemplateNote(_)
             | Self::NameCheckpoint(_) => None,
@@ -138,6 +142,7 @@ pub enum Value {
     Zone(Box<Zone>),
     /// The boxes that a closed invitation admits, in ascending order.
     Roster(Arc<[IdPrefix]>),
+    Rollout(Box<Rollout>),
 }
 
 /// A quorum set is replaced in two steps.
@@ -201,6 +206,7 @@ impl EntryBody {
             (Key::StagedTemplate(_), Value::StagingEnd) => 0,
             (Key::TemplateNote(_), Value::Note(_)) | (Key::Zone(_), Value::Removed) => 0,
             (Key::Zone(id), Value::Zone(zone)) => zone.validate(*id).map(|()| 0)?,
+            (Key::Rollout(kind), Value::Rollout(rollout)) => rollout.validate(*kind).map(|()| 0)?,
             (Key::NameCheckpoint(_), Value::NameCheckpoint(checkpoint)) => {
                 checkpoint.get_list_length()
             }

@@ -12,6 +12,7 @@ pub mod legacy;
 pub mod names;
 pub mod quorum;
 mod register;
+pub mod rollouts;
 pub mod roster;
 pub mod sync;
 pub mod templates;

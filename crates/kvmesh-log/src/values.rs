@@ -1,8 +1,10 @@
-//! The structured values of entries. Their encodings are stored. The modules of templates, names
-//! and zones interpret them.
+//! The structured values of entries. Their encodings are stored. The modules of templates, names,
+//! zones and rollouts interpret them.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use kvmesh_core::file::FileId;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -74,4 +76,44 @@ pub struct Zone {
     pub excluded_ids: Vec<NodeId>,
     /// Whether a command has reached the zone. Every later change needs its confirmation.
     pub is_linked: bool,
+}
+
+/// The two kinds are independent, so that a box which cannot load a model still gets the settings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RolloutKind {
+    Model,
+    Config,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RolloutFile {
+    /// Without a directory.
+    pub name: String,
+    pub id: FileId,
+}
+
+/// All that a box uses in place of its configuration file, so that it can skip any earlier rollout.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Target {
+    /// The model, followed by its further parts and its calibration.
+    pub files: Vec<RolloutFile>,
+    /// By the key of the configuration file.
+    pub settings: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rollout {
+    /// Random. It orders the boxes, and their reports and failures count only for this ID.
+    pub id: u64,
+    pub target: Target,
+    /// What a rollback restores. Boxes keep its files.
+    pub previous_target: Target,
+    pub is_rollback: bool,
+    pub is_paused: bool,
+    /// The rollout pauses once this share of one wave has reported a failure.
+    pub pause_percent: u8,
+    pub min_wave_time_s: u32,
+    /// Replaces the default share of the airtime for the files.
+    pub airtime_percent: Option<u8>,
 }

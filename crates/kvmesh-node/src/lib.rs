@@ -13,6 +13,7 @@ mod placement;
 mod policy;
 mod prompt;
 mod recovery;
+pub mod rollouts;
 mod scheduling;
 mod startup;
 mod status;

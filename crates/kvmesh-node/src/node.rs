@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::identity::NodeId;
-use kvmesh_core::key::{BlockId, Scope};
+use kvmesh_core::key::{BlockId, KeyHash, Scope};
 use kvmesh_core::layout::Layout;
 use kvmesh_core::template::TemplateText;
 use kvmesh_engine::{Model, ModelInfo, Prompt, PromptError, Tokenizer};
@@ -16,6 +16,7 @@ use rand::RngExt;
 
 use crate::distribution::Files;
 use crate::prompt::request::{Completion, CompletionRequest, SubmitError};
+use crate::rollouts::require_model_files;
 use crate::startup::{NodeConfig, NodeState};
 use crate::status::{NodeStatus, TemplateStatus};
 use crate::summaries::Summaries;
@@ -34,9 +35,11 @@ impl Node {
         model: Model,
         mesh: Option<Mesh>,
     ) -> Self {
-        Self(Arc::new(
-            NodeState::start(platform, config, model, mesh).await,
-        ))
+        let state = NodeState::start(platform, config, model, mesh.clone()).await;
+        if let Some(mesh) = mesh {
+            platform.spawn(require_model_files(mesh, state.files.clone()));
+        }
+        Self(Arc::new(state))
     }
 
     /// Tokenizes and queues a request.
@@ -206,6 +209,23 @@ impl Node {
         }
         status.client_profiles = state.profile_preparer.list_statuses();
         status
+    }
+
+    /// Returns the anchors of the published texts whose state this box signs as their origin, and
+    /// the number of tokens in all published texts.
+    pub fn list_origin_anchors(&self) -> (Vec<KeyHash>, usize) {
+        let (texts, id) = (
+            self.0.templates.get_published_texts(),
+            self.0.env.local_id(),
+        );
+        let signed_texts = texts.iter().filter(|text| text.trusted_boxes.contains(&id));
+        let token_counts = texts
+            .iter()
+            .map(|text| text.get_last_block().token_range().end);
+        (
+            signed_texts.map(|text| text.get_anchor()).collect(),
+            token_counts.sum(),
+        )
     }
 
     pub fn get_client_profiles(&self) -> Vec<Arc<LoadedProfile>> {

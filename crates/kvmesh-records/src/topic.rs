@@ -69,7 +69,7 @@ impl MemberTopic {
         match self {
             Self::TemplateAdvertisement => 24,
             Self::Evidence => CONTEXT_SIZE_SLOT,
-            Self::DigestList => self.get_limits().slot_count as u16,
+            Self::DigestList | Self::Rollout => self.get_limits().slot_count as u16,
         }
     }
 
@@ -78,6 +78,7 @@ impl MemberTopic {
             Self::DigestList => (1024, 9 << 10, 4 << 20, 8 << 20),
             Self::TemplateAdvertisement => (32, 64 << 10, 128 << 10, 12 << 20),
             Self::Evidence => (4, 2 << 10, 8 << 10, 3 << 20),
+            Self::Rollout => (2, 256, 512, 3 << 20),
         };
         TopicLimits {
             slot_count,
@@ -106,13 +107,16 @@ pub enum MemberTopic {
     TemplateAdvertisement,
     /// Proof that a box signed wrong state. 3 slots of 2 KB, and [`CONTEXT_SIZE_SLOT`].
     Evidence,
+    /// A box's outcome of the latest rollout of each kind. 2 slots of 256 bytes.
+    Rollout,
 }
 
 impl MemberTopic {
-    pub(crate) const ALL: [Self; 3] = [
+    pub(crate) const ALL: [Self; 4] = [
         Self::DigestList,
         Self::TemplateAdvertisement,
         Self::Evidence,
+        Self::Rollout,
     ];
 }
 

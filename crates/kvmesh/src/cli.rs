@@ -137,7 +137,7 @@ async fn run_command(
         Command::Dashboard(options) => dashboard::print_link(&options, output)?,
         Command::Certificate(options) => certificate::print_certificate(&options, output)?,
         Command::Reset(options) => reset::reset_box(options, output)?,
-        Command::Config(command) => config::run_command(command, output)?,
+        Command::Config(command) => config::run_command(command, output).await?,
         Command::Model(command) => model::run_command(command, output)?,
         Command::Operator(command) => operator::run_command(command, output).await?,
     }

@@ -11,6 +11,7 @@ use kvmesh_node::Policy;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::home_directory::{expand_home_directory, is_home_relative};
+use crate::rollout::settings::{list_presets, list_resident_keys};
 use crate::text_file::read_text_file;
 use crate::web_names::{parse_host, parse_origin};
 
@@ -30,6 +31,9 @@ pub struct Config {
     pub http: HttpConfig,
     pub mesh: MeshSettings,
     pub lab: LabConfig,
+    /// The keys in the file that a rollout could otherwise set.
+    #[serde(skip)]
+    pub resident_keys: Vec<&'static str>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,6 +51,8 @@ pub struct ModelConfig {
     pub state_format: Option<StateFormat>,
     /// Applies to requests without a temperature. 0 is greedy decoding.
     pub default_temperature: f32,
+    /// With `false`, the box keeps `path` when the operator rolls out a model.
+    pub follow_rollouts: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,6 +103,9 @@ pub struct LabConfig {
     pub relay_port: Option<u16>,
     /// Replaces the minute for which a box that reaches no member delays prompts with a template.
     pub isolation_timeout_s: Option<u64>,
+    /// `KEY=VALUE` for each setting of this file that is no resident's choice, so that rollouts override it.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub presets: Vec<String>,
     pub trace_file: Option<PathBuf>,
     pub policy: Option<Policy>,
     /// Sets the stand-in's costs, slows a real model down to its times, and slows flash reads.
@@ -127,6 +136,7 @@ impl Default for Config {
             http: HttpConfig::default(),
             mesh: MeshSettings::default(),
             lab: LabConfig::default(),
+            resident_keys: Vec::new(),
         }
     }
 }
@@ -140,6 +150,7 @@ impl Default for ModelConfig {
             state_format: None,
             thread_count: None,
             default_temperature: 0.0,
+            follow_rollouts: true,
         }
     }
 }
@@ -266,8 +277,15 @@ impl Config {
         };
         let deserializer =
             toml::Deserializer::parse(text).map_err(|error| anyhow!(describe_error(&error)))?;
-        serde_path_to_error::deserialize(deserializer)
-            .map_err(|error| anyhow!("{} in {}", error.path(), describe_error(error.inner())))
+        let mut config: Self = serde_path_to_error::deserialize(deserializer)
+            .map_err(|error| anyhow!("{} in {}", error.path(), describe_error(error.inner())))?;
+        config.resident_keys = list_resident_keys(text, &config);
+        Ok(config)
+    }
+
+    /// Lets rollouts override the current settings, although [`Self::to_toml`] writes them all.
+    pub fn mark_settings_as_presets(&mut self) {
+        self.lab.presets = list_presets(self);
     }
 
     pub fn to_toml(&self) -> anyhow::Result<String> {

@@ -1,6 +1,5 @@
 //! Accepts HTTP connections within limits, so that idle peers cannot exhaust file descriptors.
 
-use std::convert::Infallible;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -17,6 +16,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
 
 use crate::api::create_plain_refusal_router;
 use crate::config::HttpConfig;
@@ -39,6 +39,8 @@ pub struct HttpServer {
     pub router: Router,
     pub tls_acceptor: TlsAcceptor,
     pub config: HttpConfig,
+    /// Leaves new connections in the kernel's backlog, and closes the others after their responses.
+    pub drain: CancellationToken,
 }
 
 trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
@@ -71,12 +73,16 @@ impl HttpServer {
     }
 }
 
-pub async fn serve_connections(mut listener: TcpListener, server: HttpServer) -> Infallible {
+/// Resolves when [`HttpServer::drain`] has closed the last connection.
+pub async fn serve_connections(mut listener: TcpListener, server: HttpServer) {
     let server = Arc::new(server);
     let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
     let eviction = Arc::new(Notify::new());
-    loop {
-        let (stream, _) = Listener::accept(&mut listener).await;
+    while let Some((stream, _)) = (server
+        .drain
+        .run_until_cancelled(Listener::accept(&mut listener)))
+    .await
+    {
         let permit = loop {
             if permits.available_permits() == 0 {
                 eviction.notify_one();
@@ -93,6 +99,7 @@ pub async fn serve_connections(mut listener: TcpListener, server: HttpServer) ->
             drop(permit);
         });
     }
+    let _ = permits.acquire_many(MAX_CONNECTION_COUNT as u32).await;
 }
 
 async fn serve_connection(
@@ -103,7 +110,11 @@ async fn serve_connection(
     // Without TCP_NODELAY, the first token can wait 40 ms for the ACK of the response header.
     let _ = stream.set_nodelay(true);
     let request_arrival = Notify::new();
-    let mut eviction = std::pin::pin!(wait_for_eviction(&eviction, &request_arrival));
+    let mut eviction = std::pin::pin!(wait_for_eviction(
+        &eviction,
+        &request_arrival,
+        &server.drain
+    ));
     let (socket, router) = tokio::select! {
         biased;
         result = timeout(HEADER_TIMEOUT, server.open_stream(&stream)) => result??,
@@ -142,11 +153,12 @@ async fn serve_connection(
 }
 
 /// `Notify` wakes its oldest waiter, which is the least recently used connection.
-async fn wait_for_eviction(eviction: &Notify, request_arrival: &Notify) {
+async fn wait_for_eviction(eviction: &Notify, request_arrival: &Notify, drain: &CancellationToken) {
     let _ = timeout(FIRST_REQUEST_TIMEOUT, request_arrival.notified()).await;
     loop {
         tokio::select! {
             biased;
+            () = drain.cancelled() => return,
             () = request_arrival.notified() => {}
             () = eviction.notified() => return,
         }
@@ -155,6 +167,8 @@ async fn wait_for_eviction(eviction: &Notify, request_arrival: &Notify) {
 
 #[cfg(test)]
 mod tests {
+    use std::convert::Infallible;
+
     use kvmesh_core::identity::KeyPair;
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -165,6 +179,7 @@ mod tests {
         let config = HttpConfig::default();
         let certificate = ServerCertificate::derive(&KeyPair::from_seed([1; 32]), &config);
         HttpServer {
+            drain: CancellationToken::new(),
             router,
             tls_acceptor: certificate.unwrap().acceptor,
             config,

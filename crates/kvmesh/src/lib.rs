@@ -17,6 +17,8 @@ mod http_socket;
 mod label;
 mod model;
 pub mod operator;
+mod restart;
+mod rollout;
 mod secret_file;
 mod serve;
 mod service_access;

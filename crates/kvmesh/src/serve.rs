@@ -1,13 +1,13 @@
 //! `kvmesh serve`: starts the node and its HTTP server, and stops them on a signal.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::os::unix::process::CommandExt;
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::Args;
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::KeyPair;
@@ -24,15 +24,18 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag::register_conditional_shutdown;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
 
 use crate::api;
 use crate::config::{Config, StateFormat, parse_join_address};
 use crate::config_options::ConfigOptions;
 use crate::data_directory::{DirectoryLock, Endpoint, ModelFile, OPERATOR_PATH};
 use crate::http_server::{HttpServer, serve_connections};
-use crate::model::integrity::verify_model_files;
-use crate::model::load_model;
 use crate::operator::{enrol_from_image, load_join_addresses};
+use crate::restart::{Restarter, take_inherited_listener};
+use crate::rollout::health_check::{CHECK_VARIABLE, run_in_child};
+use crate::rollout::status::SharedStatus;
+use crate::rollout::{Driver, Startup};
 use crate::state_format::load_default_state_format;
 use crate::status::derive_non_sharing_fingerprint;
 use crate::terminal::Output;
@@ -41,6 +44,8 @@ use crate::tls::ServerCertificate;
 /// The key of a box that is not enrolled. It salts the keys of private blocks.
 const LOCAL_KEY_PATH: &str = "state/local-key.v1";
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(20);
+/// For the answers that are running when a rollout restarts the box.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(900);
 const START_ATTEMPT_COUNT: u32 = 3;
 const START_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Between the reads of an identity or of records that were unreadable at the start.
@@ -61,7 +66,7 @@ pub struct Customization {
 }
 
 /// Each option overrides the configuration file.
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct ServeOptions {
     #[command(flatten)]
     config_options: ConfigOptions,
@@ -122,9 +127,11 @@ pub async fn run_server(
         .log_internal_errors(false)
         .with_max_level(options.log_level)
         .try_init();
-    // After an upgrade, this call would name the deleted file.
-    let program_path = std::env::current_exe();
-    let mut config = options.into_config()?;
+    if let Ok(config_text) = std::env::var(CHECK_VARIABLE) {
+        run_in_child(&config_text);
+    }
+    let restarter = Restarter::new();
+    let mut config = options.clone().into_config()?;
     let lock = DirectoryLock::acquire(&config.data_directory)?;
     if let Some(error) = &lock.sync_error {
         tracing::warn!("a new data directory may not survive a power cut: {error:#}");
@@ -150,24 +157,27 @@ pub async fn run_server(
         .model
         .state_format
         .get_or_insert(default_state_format);
+    let operator = credentials.as_ref().map(Credentials::operator);
+    let mut startup = Startup::new(config.clone(), operator, restarter.program_path.clone()).await;
     // Other boxes may be waiting for this one's vote, so the mesh does not wait for the model.
     // A first start does, because a changed fingerprint is a record that every box must receive.
     let previous_endpoint = Endpoint::load(&config.data_directory).ok();
-    let (services, model) = match previous_endpoint.and_then(|endpoint| endpoint.fingerprint) {
+    let (services, (model, config)) = match previous_endpoint
+        .and_then(|endpoint| endpoint.fingerprint)
+    {
         Some(fingerprint) => {
             let services = Services::start(&config, fingerprint, credentials).await?;
             services.restore_nearby_peers(&config).await;
-            (services, load_checked_model(config.clone()).await?)
+            (services, startup.load_model().await?)
         }
         None => {
-            let model = load_checked_model(config.clone()).await?;
-            (
-                Services::start(&config, model.info.fingerprint, credentials).await?,
-                model,
-            )
+            let (model, config) = startup.load_model().await?;
+            let services = Services::start(&config, model.info.fingerprint, credentials).await?;
+            (services, (model, config))
         }
     };
     let listener = bind_http_listener(&config).await?;
+    let listener_descriptor = listener.as_fd().try_clone_to_owned()?;
     let certificate = ServerCertificate::derive(&services.key_pair, &config.http)
         .context("cannot create the TLS certificate")?;
     let tls_router = api::create_tls_router(&certificate, services.key_pair.clone(), &config.http);
@@ -189,13 +199,33 @@ pub async fn run_server(
         default_state_format,
         node.model_info().fingerprint,
     );
-    let router = api::create_router(
+    let (shutdown, rollout_status) = (api::Shutdown::default(), SharedStatus::default());
+    let router = api::create_router_with_rollouts(
         node.clone(),
-        platform,
+        platform.clone(),
         &config,
         endpoint.owner_token.clone(),
+        rollout_status.clone(),
     )
     .await;
+    startup.commit_attempt().await;
+    let program_path = restarter.program_path.clone();
+    let check_restart = Box::new(move || {
+        ensure!(
+            program_path.is_file(),
+            "the program {} no longer exists",
+            program_path.display()
+        );
+        options.clone().into_config().map(drop)
+    });
+    let mut rollout_driver = Driver::new(
+        startup,
+        node.clone(),
+        platform.disk,
+        rollout_status,
+        shutdown.clone(),
+        check_restart,
+    );
     if let Err(error) = endpoint.save(&config.data_directory) {
         tracing::warn!(
             "cannot write the endpoint file, so local commands will not find this server: {error}"
@@ -211,13 +241,35 @@ pub async fn run_server(
             "",
         )?;
     }
-    let shutdown = api::Shutdown::default();
+    let drain = CancellationToken::new();
     let server = HttpServer {
         router: shutdown.wrap_router(router.merge(tls_router)),
         tls_acceptor: certificate.acceptor,
         config: config.http.clone(),
+        drain: drain.clone(),
     };
-    let mut should_restart = false;
+    let serve_until_switch = async {
+        let mut connections = std::pin::pin!(serve_connections(listener, server));
+        let kind = tokio::select! {
+            biased;
+            kind = rollout_driver.wait_for_switch() => kind,
+            () = &mut connections => unreachable!("the connections end only after a drain"),
+        };
+        tracing::info!("restarting for the {} rollout", kind.get_name());
+        drain.cancel();
+        if config.mesh.sharing {
+            let _ = tokio::time::timeout(DRAIN_TIMEOUT, connections).await;
+        } else {
+            // Other boxes notice the restart, so its time must not depend on a request.
+            let delay = rollout_driver.get_idle_time();
+            let _ = tokio::join!(
+                tokio::time::timeout(delay, connections),
+                tokio::time::sleep(delay)
+            );
+        }
+        kind
+    };
+    let (mut should_restart, mut switch_kind) = (false, None);
     tokio::select! {
         biased;
         _ = terminate_signal.recv() => tracing::info!("stopping after SIGTERM"),
@@ -226,19 +278,24 @@ pub async fn run_server(
             tracing::info!("restarting to join the mesh, because its files are readable again");
             should_restart = true;
         }
-        _ = serve_connections(listener, server) => {}
+        kind = serve_until_switch => (should_restart, switch_kind) = (true, Some(kind)),
     }
+    // A box that stops must refuse connections.
+    let listener_descriptor = should_restart.then_some(listener_descriptor);
     shutdown.fail_open_requests().await;
-    tokio::time::timeout(FLUSH_TIMEOUT, node.flush())
-        .await
-        .with_context(|| format!("the node's state was not written within {FLUSH_TIMEOUT:?}"))?;
+    let flush_result = (tokio::time::timeout(FLUSH_TIMEOUT, node.flush()).await)
+        .with_context(|| format!("the node's state was not written within {FLUSH_TIMEOUT:?}"));
     // Nothing is left to flush, and `exec` would discard a signal that was only recorded.
     is_loading.store(should_restart, Ordering::SeqCst);
-    if should_restart && !has_signal.load(Ordering::SeqCst) {
-        let mut command = std::process::Command::new(program_path?);
-        return Err(command.args(std::env::args_os().skip(1)).exec()).context("cannot restart");
+    let Some(listener_descriptor) =
+        listener_descriptor.filter(|_| !has_signal.load(Ordering::SeqCst))
+    else {
+        return flush_result;
+    };
+    if let Err(error) = flush_result {
+        tracing::warn!("{error:#}");
     }
-    Ok(())
+    (restarter.replace_process(listener_descriptor, switch_kind)).context("cannot restart")
 }
 
 /// Returns the credentials and the join addresses of their invitation.
@@ -297,17 +354,6 @@ async fn wait_for_mesh_files(disk: &dyn Disk, shutdown: &api::Shutdown) {
             return shutdown.wait_until_idle().await;
         }
     }
-}
-
-/// Uses another thread, so that a running mesh keeps responding.
-async fn load_checked_model(config: Config) -> anyhow::Result<Model> {
-    tracing::info!("loading and checking the model");
-    let load = move || {
-        let disk = open_disk(&config.data_directory);
-        tokio::runtime::Handle::current().block_on(verify_model_files(&config, &disk))?;
-        load_model(&config)
-    };
-    tokio::task::spawn_blocking(load).await?
 }
 
 fn select_policy(config: &Config) -> Policy {
@@ -455,6 +501,9 @@ async fn load_local_key(disk: &dyn Disk) -> KeyPair {
 
 async fn bind_http_listener(config: &Config) -> anyhow::Result<TcpListener> {
     let address = config.http.listen_address;
+    if let Some(listener) = take_inherited_listener(address) {
+        return Ok(listener);
+    }
     if address.port() == 0
         && let Ok(previous) = Endpoint::load(&config.data_directory)
         && let Ok(listener) = TcpListener::bind((address.ip(), previous.address.port())).await

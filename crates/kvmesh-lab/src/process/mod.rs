@@ -296,6 +296,7 @@ impl ProcessCluster {
                 is_compact: *is_compact,
             });
         }
+        config.mark_settings_as_presets();
         config
     }
 

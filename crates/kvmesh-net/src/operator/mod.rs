@@ -15,6 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use kvmesh_core::identity::KeyPair;
 use kvmesh_log::Change;
 use kvmesh_log::client_profiles::sign_profile;
+use kvmesh_log::rollouts::{Rollout, RolloutKind, sign_rollout};
 use kvmesh_log::templates::{EditBase, EditRequest, TemplateEdit, sign_edit};
 use kvmesh_log::zones::list_zones;
 use kvmesh_records::MeshView;
@@ -162,6 +163,20 @@ impl Operator {
         let nonce = u128::from(count).to_le_bytes();
         let edit = sign_profile(self.key_pair(), &register, name, text, 1000 * count, nonce);
         let change = edit.map_err(ChangeError::create_refusal)?.change;
+        self.submit_site_change(target, &change).await
+    }
+
+    /// Like [`Self::edit_template`], for a rollout.
+    pub async fn publish_rollout(
+        &self,
+        target: &impl ChangeTarget,
+        kind: RolloutKind,
+        rollout: Rollout,
+    ) -> Result<(), ChangeError> {
+        let register = self.read_snapshot(target).await?.register;
+        let count = self.edit_count.fetch_add(1, Ordering::Relaxed) + 1;
+        let entry = sign_rollout(self.key_pair(), &register, kind, rollout, 1000 * count);
+        let change = entry.map_err(ChangeError::create_refusal)?.into();
         self.submit_site_change(target, &change).await
     }
 

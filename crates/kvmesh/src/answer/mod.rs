@@ -45,9 +45,11 @@ pub struct AnswerSummary {
     pub wait: Wait,
 }
 
-/// What a response says about the template that the box inserted.
+/// What a response says about the model, and about the template that the box inserted.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct TemplateSummary {
+    /// A rollout changes it, but not `model.name`.
+    pub model_fingerprint: kvmesh_core::digest::Fingerprint,
     /// Of a published template.
     pub version: Option<u64>,
     /// `None` on a box without a mesh.
@@ -59,6 +61,7 @@ impl AnswerSummary {
     /// Returns the `kvmesh` object of a response.
     pub fn describe_sources(&self) -> serde_json::Value {
         let mut object = serde_json::json!(self.sources);
+        object["model_fingerprint"] = serde_json::json!(self.template.model_fingerprint);
         if let Some(version) = self.template.version {
             object["template_version"] = version.into();
         }

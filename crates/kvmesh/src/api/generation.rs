@@ -183,6 +183,7 @@ impl Server {
             // A small model that may only emit calls can repeat them until the token limit.
             allows_parallel_calls.unwrap_or(tool_choice == ToolChoice::Auto),
             TemplateSummary {
+                model_fingerprint: self.node.model_info().fingerprint,
                 version: model.template_version,
                 is_current: model.is_template_current,
                 client_profile: model.client_profile,

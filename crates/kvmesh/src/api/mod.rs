@@ -42,6 +42,7 @@ use kvmesh_schema::ProcessQueue;
 use serde_json::json;
 
 use crate::config::{Config, MeshSettings};
+use crate::rollout::status::SharedStatus;
 use crate::shared_texts::SharedTexts;
 use crate::status::grant::GrantLedger;
 use crate::status::probe::OutageProbe;
@@ -82,8 +83,18 @@ pub async fn create_router(
     config: &Config,
     owner_token: String,
 ) -> Router {
+    create_router_with_rollouts(node, platform, config, owner_token, SharedStatus::default()).await
+}
+
+pub(crate) async fn create_router_with_rollouts(
+    node: Node,
+    platform: Platform,
+    config: &Config,
+    owner_token: String,
+    rollout_status: SharedStatus,
+) -> Router {
     let access_policy = Arc::new(AccessPolicy::new(&config.http, owner_token, node.mesh()));
-    let reporter = Reporter::new(node.clone(), config.data_directory.clone());
+    let reporter = Reporter::new(node.clone(), config.data_directory.clone(), rollout_status);
     let wait_log = reporter.wait_log.clone();
     let grant_ledger = Arc::new(GrantLedger::new(platform.disk.clone()));
     grant_ledger.check_file().await;

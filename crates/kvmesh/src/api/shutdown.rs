@@ -1,21 +1,24 @@
 //! Ends open requests with an error when the box stops. Behind a proxy that uses HTTP/1.0, a plain
 //! close would look like the end of a complete answer.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::{Method, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::{Router, middleware};
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::ApiError;
 use super::error::translate_ollama_errors;
+use crate::admin_messages::GRANT_PATH;
 
 /// Only a client that has stopped reading takes this long.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -31,6 +34,39 @@ pub struct ShutdownChunk(pub String);
 pub struct Shutdown {
     cancellation: CancellationToken,
     open_requests: TaskTracker,
+    activity: Arc<Mutex<Activity>>,
+}
+
+/// Of the requests that do more than read a status.
+struct Activity {
+    open_count: usize,
+    end_time: Instant,
+}
+
+impl Default for Activity {
+    fn default() -> Self {
+        Self {
+            open_count: 0,
+            end_time: Instant::now(),
+        }
+    }
+}
+
+struct ActivityGuard(Arc<Mutex<Activity>>);
+
+impl ActivityGuard {
+    fn new(activity: Arc<Mutex<Activity>>) -> Self {
+        activity.lock().open_count += 1;
+        Self(activity)
+    }
+}
+
+impl Drop for ActivityGuard {
+    fn drop(&mut self) {
+        let mut activity = self.0.lock();
+        activity.open_count -= 1;
+        activity.end_time = Instant::now();
+    }
 }
 
 impl Shutdown {
@@ -38,6 +74,15 @@ impl Shutdown {
         router
             .layer(middleware::from_fn_with_state(self.clone(), track_request))
             .layer(middleware::from_fn(translate_ollama_errors))
+    }
+
+    /// For how long the box has had no prompt and no command.
+    pub fn get_idle_duration(&self) -> Duration {
+        let activity = self.activity.lock();
+        match activity.open_count {
+            0 => activity.end_time.elapsed(),
+            _ => Duration::ZERO,
+        }
     }
 
     /// Resolves once no request is open. After [`IDLE_TIMEOUT`], it refuses new ones.
@@ -67,7 +112,10 @@ async fn track_request(State(shutdown): State<Shutdown>, request: Request, next:
     if shutdown.open_requests.is_closed() {
         return create_shutdown_error().into_response();
     }
-    let (cancellation, token) = (shutdown.cancellation, shutdown.open_requests.token());
+    let is_activity = request.method() == Method::POST && request.uri().path() != GRANT_PATH;
+    let activity_guard = is_activity.then(|| ActivityGuard::new(shutdown.activity));
+    let token = (shutdown.open_requests.token(), activity_guard);
+    let cancellation = shutdown.cancellation;
     let Some(mut response) = cancellation.run_until_cancelled(next.run(request)).await else {
         return create_shutdown_error().into_response();
     };

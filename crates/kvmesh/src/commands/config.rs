@@ -12,6 +12,7 @@ use toml_edit::{DocumentMut, Item, Value};
 use crate::config::{Config, DEFAULT_CONFIG_PATH, MAX_CONFIG_BYTES};
 use crate::config_options::ConfigOptions;
 use crate::home_directory::expand_home_directory;
+use crate::rollout::load_effective_config;
 use crate::service_access::check_model_access;
 use crate::terminal::Output;
 use crate::text_file::{read_text_file, replace_text_file};
@@ -31,11 +32,20 @@ pub enum Command {
     },
 }
 
-pub fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
+pub async fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
     match command {
         Command::Show(config_options) => {
-            let mut config = config_options.load_config()?;
-            config.validate()?;
+            let base_config = config_options.load_config()?;
+            base_config.validate()?;
+            let mut config = load_effective_config(&base_config)
+                .await
+                .unwrap_or_else(|error| {
+                    eprintln!("warning: the operator's rollouts are left out: {error:#}");
+                    base_config.clone()
+                });
+            if config != base_config {
+                eprintln!("This includes the operator's rollouts, which `kvmesh status` lists.");
+            }
             config.http.api_key = config.http.api_key.map(|_| "(hidden)".to_owned());
             eprintln!("A running box uses the configuration that it started with.");
             output.print_result(&config, config.to_toml()?.trim_end())
@@ -61,6 +71,17 @@ pub fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
             };
             let text = apply_assignments(&text, &assignments).context("nothing was changed")?;
             replace_text_file(&path, &text).with_context(describe_failure)?;
+            if let Ok(config) = Config::parse(&text)
+                && assignments
+                    .iter()
+                    .any(|text| text.trim().starts_with("model.path"))
+                && let Ok(effective_config) = load_effective_config(&config).await
+                && effective_config.model.path != config.model.path
+            {
+                eprintln!(
+                    "warning: the box keeps the operator's model unless you also set model.follow_rollouts=false"
+                );
+            }
             let message = format!(
                 "Changed {}. It takes effect when the box restarts: sudo systemctl restart kvmesh",
                 path.display()
@@ -152,6 +173,11 @@ pub fn apply_assignments(text: &str, assignments: &[String]) -> anyhow::Result<S
             *value.decor_mut() = old_value.decor().clone();
         }
         *item = Item::Value(value);
+        let presets = (document.get_mut("lab").and_then(Item::as_table_like_mut))
+            .and_then(|lab| lab.get_mut("presets")?.as_array_mut());
+        if let Some(presets) = presets {
+            presets.retain(|preset| !preset.as_str().is_some_and(|text| text.starts_with(key)));
+        }
     }
     let text = document.to_string();
     let config = Config::parse(&text)?;

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use clap::Args;
 
+use crate::rollout::status::Phase;
 use crate::status::building::{BuildingStatus, SlowBox};
 use crate::status::local::LocalStatus;
+use crate::status::rollouts::RolloutProgress;
 use crate::status::waits::WaitSummary;
 use crate::terminal::{Output, Rows, format_bytes};
 use crate::viewer::ViewerOptions;
@@ -102,6 +104,9 @@ fn format_status(status: &LocalStatus) -> String {
             "Recording",
             format!("requests are recorded for at most {time_s} s more"),
         );
+    }
+    for note in status.rollouts.notes.iter().chain(&status.rollouts.changes) {
+        rows.push("Rollout", note);
     }
     for name in &status.shared_texts {
         rows.push("Shared text", name);
@@ -214,6 +219,7 @@ fn format_building(status: &BuildingStatus) -> String {
     for warning in &status.warnings {
         rows.push("Warning", warning);
     }
+    push_rollout_rows(&mut rows, &status.rollouts);
     for (release, count) in &status.releases {
         rows.push(
             "Release",
@@ -241,6 +247,29 @@ fn format_building(status: &BuildingStatus) -> String {
         rows.push("Time saved", format!("{:.0} s", status.totals.saved_time_s));
     }
     rows.format_text()
+}
+
+pub fn push_rollout_rows(rows: &mut Rows, rollouts: &[RolloutProgress]) {
+    for rollout in rollouts {
+        let (name, version) = (rollout.kind.get_name(), rollout.version);
+        rows.push("Rollout", format!("{name} {version}: {}", rollout.target));
+        rows.push("", &rollout.summary);
+        for group in (rollout.phases.iter()).filter(|group| group.phase != Phase::Done) {
+            let suffix = match group.box_count.saturating_sub(group.labels.len()) {
+                0 => String::new(),
+                count => format!(" and {count} more"),
+            };
+            let (description, labels) = (&group.description, group.labels.join(", "));
+            rows.push(
+                if group.is_failure { "Failed" } else { "" },
+                format!("{description}: {} ({labels}{suffix})", group.box_count),
+            );
+        }
+        if rollout.has_conflict {
+            let text = "Two computers have changed this rollout concurrently, and the later change is in effect. Repeat the command that you want.";
+            rows.push("Warning", text);
+        }
+    }
 }
 
 fn format_waits(waits: &WaitSummary) -> String {

@@ -14,6 +14,7 @@ mod quorum;
 mod relabel;
 mod replica;
 mod requests;
+mod rollout;
 mod session;
 mod site;
 mod template;
@@ -60,6 +61,9 @@ pub(crate) enum Command {
     /// Let every box compute the text that a client, such as Home Assistant, sends in every home
     #[command(subcommand)]
     Client(client_profile::Command),
+    /// Change the model or a setting of every box
+    #[command(subcommand)]
+    Rollout(rollout::Command),
 }
 
 pub(crate) async fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
@@ -72,6 +76,7 @@ pub(crate) async fn run_command(command: Command, output: Output) -> anyhow::Res
         Command::Revoke(options) => membership::revoke_box(options, output),
         Command::Quorum(command) => quorum::run_command(command, output),
         Command::Client(command) => client_profile::run_command(command, output).await,
+        Command::Rollout(command) => rollout::run_command(command, output),
         Command::Zone(command) => zone::run_command(command, output),
         Command::Template(command) => template::run_command(command, output),
     }

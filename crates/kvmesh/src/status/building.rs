@@ -16,6 +16,7 @@ use super::poller::{PollOutcome, PollResult};
 use super::problems::{MeshSummary, find_problems};
 use super::quorum::list_quorum_warnings;
 use super::report::BoxReport;
+use super::rollouts::{RolloutProgress, collect_progress};
 use super::site::{ZoneStatus, describe_lost_gateways};
 use super::waits::{WaitReport, WaitSummary, describe_cause};
 use super::{Poller, Problem, ProblemKind, Reporter};
@@ -65,6 +66,8 @@ pub struct BuildingStatus {
     pub template_count: usize,
     /// The number of boxes with each combination of version, model and fingerprint.
     pub releases: BTreeMap<String, usize>,
+    #[serde(default)]
+    pub rollouts: Vec<RolloutProgress>,
     /// The boxes that match the filter, before its limit.
     pub matching_count: usize,
     pub boxes: Vec<BoxStatus>,
@@ -246,6 +249,7 @@ impl BuildingStatus {
             templates: count_adoption(templates, &tag_list, &boxes),
             template_count: templates.len(),
             releases,
+            rollouts: collect_progress(mesh, &boxes),
             matching_count: 0,
             boxes,
             zones: Vec::new(),

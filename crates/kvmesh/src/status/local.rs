@@ -19,6 +19,7 @@ use super::report::{BoxReport, is_sharing_member};
 use super::waits::WaitSummary;
 use super::{Problem, ProblemKind, Reporter, count_reachable, list_neighbors};
 use crate::config::MeshSettings;
+use crate::rollout::status::RolloutDetails;
 
 pub const STATUS_PATH: &str = "/status";
 
@@ -39,6 +40,8 @@ pub struct LocalStatus {
     pub state_bytes_per_token: usize,
     /// Why a real model runs without the state codec, if it does.
     pub uncoded_state_reason: Option<String>,
+    #[serde(default)]
+    pub rollouts: RolloutDetails,
     pub report: BoxReport,
     pub node: NodeStatus,
     /// `None` before the first prompt.
@@ -202,6 +205,7 @@ impl LocalStatus {
             session_id: None,
             plain_http_warning: None,
             recording_time_s: None,
+            rollouts: reporter.rollouts.lock().details.clone(),
             problems,
             state_bytes_per_token: node.model_info().state_bytes_per_token,
             uncoded_state_reason: node.model_info().uncoded_state_reason.clone(),

@@ -12,6 +12,7 @@ mod problems;
 mod protocol;
 mod quorum;
 mod report;
+pub mod rollouts;
 pub mod site;
 pub mod waits;
 

@@ -36,6 +36,7 @@ pub enum ProblemKind {
     FailedAudits,
     FailedSaves,
     LowFlash,
+    FailedRollout,
     ModelFileChanged,
     NoStateReuse,
     UnreachableNeighbors,
@@ -89,6 +90,8 @@ impl ProblemKind {
                 "Check whether the SD card is full, read-only or failing."),
             Self::LowFlash => ("Flash nearly full",
                 "Lower cache.budget_bytes, or delete other files."),
+            Self::FailedRollout => ("Rollout failed",
+                "The box keeps what it had, and `kvmesh status` on it has the details. The operator can run `kvmesh rollout rollback`, or `resume` to try again."),
             Self::ModelFileChanged => ("Model file changed",
                 "The box still answers from memory, but cannot start with an incomplete file. Copy the file again, or restart the box if you replaced it on purpose."),
             Self::NoStateReuse => ("Unsuitable model",
@@ -167,6 +170,13 @@ pub fn find_problems(report: &BoxReport, mesh: &MeshSummary) -> Vec<Problem> {
             MIN_FLASH_FREE_BYTES / 1_000_000
         );
         add_problem(ProblemKind::LowFlash, &summary);
+    }
+    if let Some(rollout) = (report.rollouts.iter()).find(|rollout| rollout.phase.is_failure()) {
+        let (name, cause) = (rollout.kind.get_name(), rollout.phase.get_description());
+        add_problem(
+            ProblemKind::FailedRollout,
+            &format!("The {name} rollout has failed: {cause}"),
+        );
     }
     if !report.can_reuse_state {
         add_problem(

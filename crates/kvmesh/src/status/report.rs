@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use super::failures::RecentFailures;
 use super::inventory::TemplateReport;
 use super::waits::{WaitLog, WaitReport, get_percentile_s};
+use crate::rollout::status::{RolloutReport, SharedStatus};
 
 /// Room for a few blocks of a real model and for the operator's records.
 pub const MIN_FLASH_FREE_BYTES: u64 = 50_000_000;
@@ -37,6 +38,8 @@ pub struct BoxReport {
     pub reachable_neighbor_count: usize,
     /// Staged texts first, because the basic format truncates the list.
     pub templates: Vec<TemplateReport>,
+    #[serde(default)]
+    pub rollouts: Vec<RolloutReport>,
     /// It reveals when a household uses its box, so `redact_usage` restricts it.
     pub usage: Option<Usage>,
 }
@@ -103,14 +106,16 @@ pub struct Usage {
 pub struct Reporter {
     pub node: Node,
     pub wait_log: Arc<Mutex<WaitLog>>,
+    pub rollouts: SharedStatus,
     data_directory: PathBuf,
     start_time: Instant,
 }
 
 impl Reporter {
-    pub fn new(node: Node, data_directory: PathBuf) -> Self {
+    pub fn new(node: Node, data_directory: PathBuf, rollouts: SharedStatus) -> Self {
         Self {
             node,
+            rollouts,
             wait_log: Arc::default(),
             data_directory,
             start_time: Instant::now(),
@@ -145,6 +150,7 @@ impl Reporter {
             neighbor_count: neighbors.len(),
             reachable_neighbor_count: count_reachable(&neighbors),
             templates: templates.into_iter().map(TemplateReport::from).collect(),
+            rollouts: self.rollouts.lock().reports.clone(),
             usage: Some(summarize_usage(
                 status,
                 &self.wait_log.lock(),

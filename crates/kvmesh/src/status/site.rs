@@ -239,6 +239,13 @@ impl BuildingStatus {
                 self.problem_groups
                     .iter_mut()
                     .flat_map(|group| &mut group.labels),
+            )
+            .chain(
+                (self
+                    .rollouts
+                    .iter_mut()
+                    .flat_map(|rollout| &mut rollout.phases))
+                .flat_map(|group| &mut group.labels),
             );
         for label in labels {
             *label = format!("{name}/{label}");
@@ -262,7 +269,10 @@ impl BuildingStatus {
     }
 
     /// Keeps the templates of this box. A zone that has another version counts as lacking the text.
-    fn merge_zone(&mut self, other: Self) {
+    fn merge_zone(&mut self, mut other: Self) {
+        for rollout in &mut self.rollouts {
+            rollout.merge_zone(&mut other.rollouts, other.totals.box_count);
+        }
         let add_count = |count: &mut usize, other: usize| *count = count.saturating_add(other);
         let (totals, added) = (&mut self.totals, other.totals);
         for (count, other) in [

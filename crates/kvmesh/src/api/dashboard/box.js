@@ -18,7 +18,7 @@ function listDisclosures({ membership, report, node }) {
   if (!membership) return [];
   const memberDisclosures = [
     ["Membership: its label, network address, public key and invitation", "Every box"],
-    ["Health: version, model, uptime, cache limit, whether it shares and can reuse state, neighbor count, and which published templates it has received", "Any box that asks"],
+    ["Health: version, model, uptime, cache limit, whether it shares and can reuse state, neighbor count, which published templates it has received, and its progress in rollouts", "Any box that asks"],
     ["Copies of the member list, the operator's records and residents' templates, including yours until you withdraw them", "Every box"],
   ];
   if (!report.is_sharing) return memberDisclosures;
@@ -29,7 +29,7 @@ function listDisclosures({ membership, report, node }) {
     ["Its nearest boxes, and the speed of its links to them", "Any box that asks"],
     [`Which templates it holds, and their state (${formatBytes(node.shared_bytes)})`, "Any box that asks"],
     ["Which template a prompt uses or you select on this page, and when", "Boxes that supply, verify or count that template"],
-    ["That it was used, and roughly for how much text, when a prompt evicts a template or delays an upload or a copy", "Neighbors, and boxes that fetch or count that template"],
+    ["That it was used, and roughly for how much text, when a prompt evicts a template or delays an upload, a copy or a rollout", "Neighbors, and boxes that fetch or count that template"],
     ["Signatures on template state that it computed, and evidence of wrong state", "Every box"],
     ["Usage: number of prompts, the latest 100 waits, how many were abandoned and what caused the slowest, time saved, cache size, free flash, and data sent and fetched", "The operator, through the box that shows the building view"],
   ];
@@ -79,6 +79,12 @@ export async function refreshBox() {
       `${profile.saved_token_count} of ${profile.token_count} tokens`,
     ]),
     ...status.shared_texts.map((name) => [name, report.is_sharing ? "You" : "Nobody, while sharing is off", "Not tracked"]),
+  ]);
+  const { notes, changes } = status.rollouts;
+  getElement("box-rollouts-section").hidden = !(notes.length + changes.length);
+  renderChildren("box-rollouts", [
+    ...notes.map((note) => createElement("p", "", note)),
+    ...[...changes].reverse().map((change) => createElement("p", "muted", change)),
   ]);
   renderTable("neighbors", ["Flat", "Answers", "Link rate", "Same model"], status.neighbors.map((neighbor) => [
     neighbor.label,

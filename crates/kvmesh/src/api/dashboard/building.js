@@ -67,6 +67,20 @@ function renderSummary({ totals, includes_usage, pending_count, problem_groups, 
   renderChildren("notices", notices.length ? notices : [placeholder]);
 }
 
+function createRollout({ kind, version, target, summary, done_count, box_count, phases }) {
+  const groups = phases.filter(({ phase }) => phase !== "done").map(({ description, is_failure, box_count, labels }) => {
+    const remainder = box_count > labels.length ? ` and ${box_count - labels.length} more` : "";
+    return createElement("div", is_failure ? "problem" : "muted", `${description}: ${box_count} (${labels.join(", ")}${remainder})`);
+  });
+  const title = createElement("strong", "", `${kind} ${version}: ${target}`);
+  return createElement("div", "notice", title, createElement("div", "", createProgress(done_count, box_count)), createMessage("", summary), ...groups);
+}
+
+function renderRollouts({ rollouts }) {
+  getElement("rollouts-section").hidden = !rollouts.length;
+  renderChildren("rollouts", rollouts.map(createRollout));
+}
+
 function formatWaits(waits) {
   return waits ? `${formatDuration(waits.p50_s)} / ${formatDuration(waits.p99_s)}` : ABSENT;
 }
@@ -137,6 +151,7 @@ export async function refreshBuilding() {
   const building = await fetchJson(`admin/building?${query}`);
   if (requestNumber !== latestRequestNumber) return;
   renderSummary(building);
+  renderRollouts(building);
   renderSlowestBoxes(building);
   renderProgress(building);
   renderBoxes(building);

@@ -1,0 +1,268 @@
+//! Decides when each box of a zone switches. There is no coordinator: every box derives the same
+//! order from the rollout and the member list, and times its own turn.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use kvmesh_core::attestation::rank_verifiers;
+use kvmesh_core::digest::{Digest, Fingerprint};
+use kvmesh_core::identity::NodeId;
+use kvmesh_core::key::KeyHash;
+use kvmesh_core::rank::compute_rank;
+use serde::{Deserialize, Serialize};
+
+use super::Rollout;
+
+/// Of the published templates whose verifiers join the first wave.
+pub const MAX_ANCHOR_COUNT: usize = 8;
+/// One of them may be the template's origin, or off.
+const EARLY_VERIFIER_COUNT: usize = 2;
+/// The first wave has one in this many boxes, besides the verifiers.
+const FIRST_WAVE_DIVISOR: usize = 50;
+/// State needs the signatures of two boxes.
+const MIN_FIRST_WAVE_SIZE: usize = 2;
+/// The groups of [`Waves`] that make up the first wave.
+const FIRST_GROUP_COUNT: usize = 2;
+const WAVE_GROWTH_FACTOR: usize = 4;
+/// Covers the flooding of a report.
+const MIN_WAVE_TIME: Duration = Duration::from_secs(5);
+/// Limits what one false report can cost.
+const MAX_MEASURED_WAVE_TIME: Duration = Duration::from_secs(1800);
+/// Later boxes wait this many more wave times for an origin that has not reported.
+const ORIGIN_TIMEOUT_WAVE_COUNT: u32 = 4;
+/// Between two boxes, per member. A new fingerprint is a record that every member receives, in an
+/// estimated eight packets, so a zone then sends about 200 packets/s.
+const FINGERPRINT_SPACING_PER_MEMBER: Duration = Duration::from_millis(40);
+/// A restart alone concerns only the neighbors and the quorum: one a second among 500 boxes.
+const RESTART_SPACING_PER_MEMBER: Duration = Duration::from_millis(2);
+
+/// The order of the variants is part of the encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FailureCause {
+    InsufficientMemory,
+    InvalidModel,
+    InvalidSettings,
+    Crashed,
+    Timeout,
+    Interrupted,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Switched {
+        fingerprint: Fingerprint,
+        /// To load the model and to compute the published templates.
+        duration_s: u32,
+        /// Of the templates whose origin the box is. They depend on the fingerprint.
+        anchors: Vec<KeyHash>,
+    },
+    /// The resident's choices override the whole rollout, so another box takes this one's position.
+    Declined,
+    Failed(FailureCause),
+}
+
+/// A member's record. The first wave publishes every outcome, and later waves only failures.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WaveReport {
+    pub rollout_id: u64,
+    pub outcome: Outcome,
+}
+
+/// One box's view of a rollout in its zone.
+#[derive(Clone, Debug)]
+pub struct Waves {
+    /// The origins and randomly selected boxes, then the verifiers, and then each later wave.
+    groups: Vec<Vec<NodeId>>,
+    outcomes: BTreeMap<NodeId, Outcome>,
+    pause_percent: usize,
+    wave_time: Duration,
+    spacing: Duration,
+    lacks_origin: bool,
+    /// The members that list the fingerprint which the first wave has reported.
+    switched_count: usize,
+}
+
+impl Waves {
+    /// `origins` sign the state of the published templates. The `reports` may be of any rollout.
+    pub fn new(
+        rollout: &Rollout,
+        members: &[(NodeId, Fingerprint)],
+        origins: &BTreeSet<NodeId>,
+        reports: impl IntoIterator<Item = (NodeId, WaveReport)>,
+    ) -> Self {
+        let outcomes: BTreeMap<_, _> = (reports.into_iter())
+            .filter(|(_, report)| report.rollout_id == rollout.id)
+            .map(|(id, report)| (id, report.outcome))
+            .collect();
+        let mut ids: Vec<_> = members.iter().map(|(id, _)| *id).collect();
+        ids.retain(|id| outcomes.get(id) != Some(&Outcome::Declined));
+        let seed = Digest::compute(&rollout.id.to_le_bytes());
+        ids.sort_by_cached_key(|id| (!origins.contains(id), compute_rank(&seed, id)));
+        let origin_count = ids.partition_point(|id| origins.contains(id));
+        let mut wave_size = (ids.len().div_ceil(FIRST_WAVE_DIVISOR)).max(MIN_FIRST_WAVE_SIZE);
+        let (first_ids, other_ids) = ids.split_at(wave_size.max(origin_count).min(ids.len()));
+
+        let (mut verifiers, mut max_duration_s) = (BTreeSet::new(), 0);
+        let mut fingerprints = BTreeSet::new();
+        for id in first_ids {
+            let Some(Outcome::Switched {
+                fingerprint,
+                duration_s,
+                anchors,
+            }) = outcomes.get(id)
+            else {
+                continue;
+            };
+            fingerprints.insert(fingerprint);
+            max_duration_s = max_duration_s.max(*duration_s);
+            for anchor in (anchors.iter().take(MAX_ANCHOR_COUNT)).filter(|_| origins.contains(id)) {
+                let ranking = rank_verifiers(*anchor, ids.iter().copied());
+                verifiers.extend(ranking.into_iter().take(EARLY_VERIFIER_COUNT));
+            }
+        }
+        let (verifiers, later_ids): (Vec<_>, Vec<_>) =
+            other_ids.iter().partition(|id| verifiers.contains(id));
+        let mut groups = vec![first_ids.to_vec(), verifiers];
+        let mut later_ids = &later_ids[..];
+        while !later_ids.is_empty() {
+            wave_size *= WAVE_GROWTH_FACTOR;
+            let wave;
+            (wave, later_ids) = later_ids.split_at(wave_size.min(later_ids.len()));
+            groups.push(wave.to_vec());
+        }
+
+        let (target, previous_target) = (&rollout.target, &rollout.previous_target);
+        let [state_format, previous_state_format] =
+            [target, previous_target].map(|target| target.settings.get("model.state_format"));
+        let changes_fingerprint =
+            target.files != previous_target.files || state_format != previous_state_format;
+        let spacing_per_member = match changes_fingerprint {
+            true => FINGERPRINT_SPACING_PER_MEMBER,
+            false => RESTART_SPACING_PER_MEMBER,
+        };
+        let switched_members = (members.iter())
+            .filter(|(_, fingerprint)| changes_fingerprint && fingerprints.contains(fingerprint));
+        Self {
+            lacks_origin: origin_count > 0
+                && !(ids[..origin_count].iter()).any(|id| outcomes.contains_key(id)),
+            switched_count: switched_members.count(),
+            spacing: spacing_per_member * ids.len() as u32,
+            // A box first waits until it is idle.
+            wave_time: (2 * Duration::from_secs(max_duration_s.into()))
+                .clamp(MIN_WAVE_TIME, MAX_MEASURED_WAVE_TIME)
+                .max(Duration::from_secs(rollout.min_wave_time_s.into())),
+            pause_percent: rollout.pause_percent.into(),
+            groups,
+            outcomes,
+        }
+    }
+
+    pub fn get_outcome(&self, id: &NodeId) -> Option<&Outcome> {
+        self.outcomes.get(id)
+    }
+
+    pub fn is_in_first_wave(&self, id: &NodeId) -> bool {
+        self.iter_first_wave().any(|other| other == id)
+    }
+
+    /// Whether the rollout's share of one wave has reported a failure.
+    pub fn has_too_many_failures(&self) -> bool {
+        (self.groups.iter()).any(|ids| self.reaches_pause_share(ids.iter(), ids.len()))
+    }
+
+    fn iter_first_wave(&self) -> impl Iterator<Item = &NodeId> {
+        self.groups[..FIRST_GROUP_COUNT].iter().flatten()
+    }
+
+    fn reaches_pause_share<'a>(&self, ids: impl Iterator<Item = &'a NodeId>, total: usize) -> bool {
+        let failure_count = ids
+            .filter(|id| matches!(self.outcomes.get(id), Some(Outcome::Failed(_))))
+            .count();
+        failure_count > 0 && failure_count * 100 >= self.pause_percent * total
+    }
+
+    fn count_first_reports(&self) -> usize {
+        (self.iter_first_wave())
+            .filter(|id| self.outcomes.contains_key(id))
+            .count()
+    }
+
+    /// Whether the first wave's reports so far forbid the later waves, however many are missing.
+    fn is_first_wave_failing(&self) -> bool {
+        self.reaches_pause_share(self.iter_first_wave(), self.count_first_reports())
+    }
+
+    fn has_first_wave_reported(&self) -> bool {
+        2 * self.count_first_reports() >= self.iter_first_wave().count()
+    }
+
+    /// Returns the time from the first wave's end to the turn of `id`, or `None` in the first wave.
+    fn compute_delay(&self, id: &NodeId) -> Option<Duration> {
+        if self.is_in_first_wave(id) {
+            return None;
+        }
+        let later_boxes = (self.groups[FIRST_GROUP_COUNT..].iter().zip(1..))
+            .flat_map(|(ids, wave_number)| ids.iter().map(move |id| (id, wave_number)));
+        let (index, (_, wave_number)) = (later_boxes.enumerate())
+            .find(|(_, (other, _))| *other == id)
+            .unwrap_or((0, (id, 1)));
+        // Boxes behind it have switched, so it has been off or downloading.
+        if self.switched_count > self.iter_first_wave().count() + index {
+            return Some(Duration::ZERO);
+        }
+        let wave_count = wave_number + u32::from(self.lacks_origin) * ORIGIN_TIMEOUT_WAVE_COUNT;
+        Some(self.wave_time * wave_count + self.spacing * index as u32)
+    }
+}
+
+/// Times one box's turn in one rollout. Restart it after a pause.
+#[derive(Clone, Debug)]
+pub struct WaveTimer {
+    /// For the reports of a first wave that has its files.
+    report_timeout: Duration,
+    start_time: Instant,
+    /// When this box had the files.
+    ready_time: Option<Instant>,
+    first_wave_end_time: Option<Instant>,
+}
+
+impl WaveTimer {
+    pub fn new(report_timeout: Duration, now: Instant) -> Self {
+        Self {
+            report_timeout,
+            start_time: now,
+            ready_time: None,
+            first_wave_end_time: None,
+        }
+    }
+
+    /// Returns the time until the turn of the box `id`. Until the first wave has ended, that is a
+    /// positive estimate.
+    pub fn poll_turn(
+        &mut self,
+        waves: &Waves,
+        id: &NodeId,
+        has_files: bool,
+        now: Instant,
+    ) -> Duration {
+        if has_files {
+            self.ready_time.get_or_insert(now);
+        }
+        let Some(delay) = waves.compute_delay(id) else {
+            return Duration::ZERO;
+        };
+        // The first wave may be farther from the files' source, so it gets twice this box's time.
+        let has_timed_out = (self.ready_time)
+            .is_some_and(|time| now - time >= self.report_timeout + (time - self.start_time));
+        if waves.is_first_wave_failing() {
+            self.first_wave_end_time = None;
+        } else if waves.has_first_wave_reported() || has_timed_out {
+            self.first_wave_end_time.get_or_insert(now);
+        }
+        match self.first_wave_end_time {
+            Some(time) => delay.saturating_sub(now - time),
+            None => delay + waves.wave_time,
+        }
+    }
+}

@@ -1,0 +1,484 @@
+//! `kvmesh rollout`.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::{Args, Subcommand, value_parser};
+use kvmesh_core::file::FileId;
+use kvmesh_log::rollouts::{
+    Rollout, RolloutFile, RolloutKind, Target, get_rollout, read_rollout, sign_rollout,
+};
+use kvmesh_log::{Change, Key};
+use serde_json::json;
+
+use super::session::{ChangeOptions, OperatorSession};
+use crate::clock::get_unix_time_ms;
+use crate::commands::status::push_rollout_rows;
+use crate::config::Config;
+use crate::file_upload::{AddOptions, add_files, upload_file};
+use crate::model::list_input_files;
+use crate::rollout::health_check::load_and_answer;
+use crate::rollout::settings::{SETTING_KEYS, apply_setting, check_key, read_settings};
+use crate::rollout::status::describe_target;
+use crate::terminal::{Output, Rows, run_with_progress, sanitize_text};
+use crate::viewer::ViewerOptions;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Send a model and its calibration to every box, and let the boxes switch to it in waves
+    Model {
+        /// A GGUF file, or the first file of a split model
+        #[arg(value_name = "FILE")]
+        path: PathBuf,
+        /// Do not load the model on this computer first; the first wave still checks it
+        #[arg(long)]
+        skip_check: bool,
+        #[command(flatten)]
+        options: RolloutOptions,
+    },
+    /// Change settings of every box whose configuration file does not have them
+    #[command(after_help = format!("Keys: {}", SETTING_KEYS.join(", ")))]
+    Config {
+        /// Such as cache.budget_bytes=2000000000; KEY= ends an earlier rollout's setting
+        #[arg(required = true, value_name = "KEY=VALUE")]
+        assignments: Vec<String>,
+        #[command(flatten)]
+        options: RolloutOptions,
+    },
+    /// Copy the files of the current rollout to a box, as from a USB drive; needs no operator key
+    Add(AddOptions),
+    /// Poll every box, and print the progress, the failures and the expected end
+    Status {
+        /// Has no effect, because this command changes nothing
+        #[arg(long, hide = true)]
+        yes: bool,
+        #[command(flatten)]
+        options: ViewerOptions,
+    },
+    /// Stop the downloads and switches; boxes that have switched stay so
+    Pause {
+        #[command(flatten)]
+        selection: KindSelection,
+        #[command(flatten)]
+        options: ChangeOptions,
+    },
+    /// Continue a rollout, and let the boxes on which it has failed try again
+    Resume {
+        #[command(flatten)]
+        selection: KindSelection,
+        #[command(flatten)]
+        options: RolloutOptions,
+    },
+    /// Return every box to the model or the settings before a rollout
+    Rollback {
+        #[command(flatten)]
+        selection: KindSelection,
+        /// Return to this rollout instead; 0 is each box's own configuration
+        #[arg(long, value_name = "VERSION")]
+        to: Option<u64>,
+        #[command(flatten)]
+        options: RolloutOptions,
+    },
+}
+
+#[derive(Args)]
+pub struct KindSelection {
+    /// Which rollout [default: that of the latest command]
+    #[arg(value_parser = PossibleValuesParser::new(RolloutKind::ALL.map(RolloutKind::get_name)).map(parse_kind))]
+    kind: Option<RolloutKind>,
+}
+
+fn parse_kind(name: String) -> RolloutKind {
+    let kind = RolloutKind::ALL
+        .into_iter()
+        .find(|kind| kind.get_name() == name);
+    kind.expect("the parser accepts only the kinds' names")
+}
+
+#[derive(Args)]
+pub struct RolloutOptions {
+    /// Pause once this share of a wave has failed [default: 25]
+    #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u8).range(1..=100))]
+    pause_percent: Option<u8>,
+    /// The least time between two waves [default: twice what a box of the first wave needs]
+    #[arg(long, value_name = "SECONDS", value_parser = value_parser!(u32).range(..=604_800))]
+    wave_time: Option<u32>,
+    /// The share of the airtime for a model's files [default: 10]
+    #[arg(long, value_name = "PERCENT", value_parser = value_parser!(u8).range(1..=100))]
+    airtime_percent: Option<u8>,
+    #[command(flatten)]
+    change_options: ChangeOptions,
+}
+
+impl RolloutOptions {
+    fn apply_options(&self, rollout: Rollout) -> Rollout {
+        Rollout {
+            pause_percent: self.pause_percent.unwrap_or(rollout.pause_percent),
+            min_wave_time_s: self.wave_time.unwrap_or(rollout.min_wave_time_s),
+            airtime_percent: self.airtime_percent.or(rollout.airtime_percent),
+            ..rollout
+        }
+    }
+}
+
+pub fn run_command(command: Command, output: Output) -> anyhow::Result<()> {
+    let result = match command {
+        Command::Model {
+            path,
+            skip_check,
+            options,
+        } => roll_out_model(&path, skip_check, &options),
+        Command::Config {
+            assignments,
+            options,
+        } => roll_out_settings(&assignments, &options),
+        Command::Add(options) => return add_files(options, output),
+        Command::Status { options, .. } => return print_progress(&options, output),
+        Command::Pause { selection, options } => pause_rollout(&selection, &options),
+        Command::Resume { selection, options } => resume_rollout(&selection, &options),
+        Command::Rollback {
+            selection,
+            to,
+            options,
+        } => roll_back(&selection, to, &options),
+    };
+    let Submission {
+        kind,
+        version,
+        rollout,
+        is_changed,
+    } = result?;
+    let (name, target) = (kind.get_name(), describe_target(kind, &rollout.target));
+    let message = match rollout.is_paused {
+        true => {
+            format!("The {name} rollout {version} is paused. `kvmesh rollout resume` continues it.")
+        }
+        false => format!(
+            "The {name} rollout {version} is confirmed: {}. `kvmesh rollout status` shows its progress.",
+            sanitize_text(&target)
+        ),
+    };
+    let result = json!({
+        "kind": kind,
+        "version": version,
+        "target": target,
+        "settings": rollout.target.settings,
+        "is_paused": rollout.is_paused,
+        "is_changed": is_changed,
+        "is_confirmed": true,
+    });
+    output.print_result(result, &message)
+}
+
+struct Submission {
+    kind: RolloutKind,
+    version: u64,
+    rollout: Rollout,
+    is_changed: bool,
+}
+
+/// Asks `question`, and confirms `rollout`. If that is in effect already, it only confirms its entry,
+/// which an interrupted command may have left unconfirmed.
+fn submit_rollout(
+    session: &OperatorSession,
+    kind: RolloutKind,
+    rollout: Rollout,
+    question: &str,
+    options: &ChangeOptions,
+) -> anyhow::Result<Submission> {
+    let register = &session.register;
+    let current_entry = match register.list_heads(&Key::Rollout(kind)) {
+        [head] if read_rollout(head) == Some(&rollout) => Some(head.clone()),
+        _ => None,
+    };
+    let is_changed = current_entry.is_none();
+    let entry = match current_entry {
+        Some(entry) => entry,
+        None => {
+            options
+                .confirmation
+                .require_answer(&sanitize_text(question))?;
+            let key_pair = session.operator.key_pair();
+            sign_rollout(
+                key_pair,
+                register,
+                kind,
+                rollout.clone(),
+                get_unix_time_ms(),
+            )?
+        }
+    };
+    let version = entry.body().version;
+    session.submit_change(Change::from(entry), None)?;
+    Ok(Submission {
+        kind,
+        version,
+        rollout,
+        is_changed,
+    })
+}
+
+fn start_rollout(
+    session: &OperatorSession,
+    kind: RolloutKind,
+    target: Target,
+    options: &RolloutOptions,
+) -> anyhow::Result<Submission> {
+    let question = format!("Roll out {} to every box?", describe_target(kind, &target));
+    let rollout = match get_rollout(&session.register, kind) {
+        Some((_, current)) if current.target == target => current.clone(),
+        Some((_, current)) => {
+            // Most boxes still have what preceded a rollout that has stopped.
+            let has_stopped = current.is_paused || has_too_many_failures(session, kind)?;
+            let previous_target = match has_stopped && current.previous_target != target {
+                true => &current.previous_target,
+                false => &current.target,
+            };
+            Rollout::new(rand::random(), target, previous_target.clone())
+        }
+        None => Rollout::new(rand::random(), target, Target::default()),
+    };
+    let rollout = options.apply_options(rollout);
+    submit_rollout(session, kind, rollout, &question, &options.change_options)
+}
+
+/// In the zone of the command's box.
+fn has_too_many_failures(session: &OperatorSession, kind: RolloutKind) -> anyhow::Result<bool> {
+    let details = session.client.fetch_status()?.rollouts;
+    Ok(details.paused_kinds.contains(&kind))
+}
+
+fn roll_out_model(
+    path: &Path,
+    skip_check: bool,
+    options: &RolloutOptions,
+) -> anyhow::Result<Submission> {
+    let mut config = Config::default();
+    config.model.path = Some(path.into());
+    let metadata = (path.metadata())
+        .with_context(|| format!("cannot read the model file {}", path.display()))?;
+    ensure!(metadata.is_file(), "{} is not a file", path.display());
+    let mut paths = list_input_files(path, &config);
+    let has_calibration =
+        (paths.pop_if(|calibration| matches!(calibration.try_exists(), Ok(false)))).is_none();
+    let files = run_with_progress("Reading the model", || {
+        paths
+            .iter()
+            .map(|path| inspect_file(path))
+            .collect::<anyhow::Result<_>>()
+    })?;
+    let target = Target {
+        files,
+        ..Target::default()
+    };
+    target.validate(RolloutKind::Model)?;
+    let session = OperatorSession::open(&options.change_options, true)?;
+    if !skip_check {
+        check_model(&config, has_calibration)?;
+    }
+    let submission = start_rollout(&session, RolloutKind::Model, target, options)?;
+    for path in &paths {
+        upload_file(&session.client, path).with_context(|| {
+            format!(
+                "the rollout is confirmed, but the box lacks {}; repeat the command",
+                path.display()
+            )
+        })?;
+    }
+    Ok(submission)
+}
+
+fn inspect_file(path: &Path) -> anyhow::Result<RolloutFile> {
+    let name = path.file_name().and_then(|name| name.to_str());
+    Ok(RolloutFile {
+        name: (name.with_context(|| format!("the name of {} is not UTF-8", path.display()))?)
+            .into(),
+        id: (File::open(path).and_then(FileId::compute))
+            .with_context(|| format!("cannot read {}", path.display()))?,
+    })
+}
+
+/// Saves the building a day of airtime for a file that no box could use.
+fn check_model(config: &Config, has_calibration: bool) -> anyhow::Result<()> {
+    let model = run_with_progress("Checking the model", || load_and_answer(config))
+        .context("nothing was changed, because the model fails on this computer (--skip-check omits this check)")?;
+    match model.info.uncoded_state_reason {
+        Some(reason) if has_calibration => bail!(
+            "nothing was changed, because the calibration is unusable: {reason}; run `kvmesh model calibrate`, or delete it"
+        ),
+        Some(reason) => eprintln!(
+            "warning: the model's state will take about four times the flash and airtime: {reason}"
+        ),
+        None => {}
+    }
+    Ok(())
+}
+
+fn roll_out_settings(
+    assignments: &[String],
+    options: &RolloutOptions,
+) -> anyhow::Result<Submission> {
+    let changes: Vec<_> = (assignments
+        .iter()
+        .map(|assignment| parse_assignment(assignment)))
+    .collect::<anyhow::Result<_>>()
+    .context("nothing was changed")?;
+    let session = OperatorSession::open(&options.change_options, true)?;
+    let current = get_rollout(&session.register, RolloutKind::Config);
+    let mut target = current.map_or_else(Target::default, |(_, rollout)| rollout.target.clone());
+    for (key, value) in changes {
+        match value {
+            Some(value) => target.settings.insert(key, value),
+            None => target.settings.remove(&key),
+        };
+    }
+    ensure!(
+        current.is_some() || !target.is_empty(),
+        "nothing was changed, because no setting has been rolled out"
+    );
+    start_rollout(&session, RolloutKind::Config, target, options)
+}
+
+/// Returns the key, and the value in its canonical form unless it is empty.
+fn parse_assignment(assignment: &str) -> anyhow::Result<(String, Option<String>)> {
+    let (key, value) = (assignment.split_once('='))
+        .with_context(|| format!("expected KEY=VALUE, but {assignment:?} has no '='"))?;
+    let (key, value) = (key.trim(), value.trim().trim_matches(['"', '\'']));
+    check_key(key)?;
+    if value.is_empty() {
+        return Ok((key.into(), None));
+    }
+    let mut config = Config::default();
+    apply_setting(&mut config, key, value)?;
+    config.validate()?;
+    Ok((key.into(), read_settings(&config).remove(key)))
+}
+
+impl KindSelection {
+    fn select_rollout(&self, session: &OperatorSession) -> anyhow::Result<(RolloutKind, Rollout)> {
+        let kinds = RolloutKind::ALL.into_iter();
+        let (kind, (_, rollout)) = (kinds.filter(|kind| self.kind.is_none_or(|selected| selected == *kind)))
+            .filter_map(|kind| Some((kind, get_rollout(&session.register, kind)?)))
+            .max_by_key(|(_, (entry, _))| entry.body().issued_unix_ms)
+            .context("nothing was changed, because there is no such rollout; `kvmesh rollout status` lists them")?;
+        Ok((kind, rollout.clone()))
+    }
+}
+
+fn pause_rollout(selection: &KindSelection, options: &ChangeOptions) -> anyhow::Result<Submission> {
+    let session = OperatorSession::open(options, true)?;
+    let (kind, rollout) = selection.select_rollout(&session)?;
+    let question = format!(
+        "Pause the rollout of {}?",
+        describe_target(kind, &rollout.target)
+    );
+    let rollout = Rollout {
+        is_paused: true,
+        ..rollout
+    };
+    submit_rollout(&session, kind, rollout, &question, options)
+}
+
+fn resume_rollout(
+    selection: &KindSelection,
+    options: &RolloutOptions,
+) -> anyhow::Result<Submission> {
+    let session = OperatorSession::open(&options.change_options, true)?;
+    let (kind, rollout) = selection.select_rollout(&session)?;
+    let question = format!(
+        "Resume the rollout of {}?",
+        describe_target(kind, &rollout.target)
+    );
+    let rollout = options.apply_options(Rollout {
+        id: rand::random(),
+        is_paused: false,
+        ..rollout
+    });
+    submit_rollout(&session, kind, rollout, &question, &options.change_options)
+}
+
+fn roll_back(
+    selection: &KindSelection,
+    version: Option<u64>,
+    options: &RolloutOptions,
+) -> anyhow::Result<Submission> {
+    let session = OperatorSession::open(&options.change_options, true)?;
+    let (kind, current) = selection.select_rollout(&session)?;
+    let target = match version {
+        // Repeating an unconfirmed rollback must not undo it.
+        None if current.is_rollback => {
+            eprintln!(
+                "The latest {} rollout is a rollback already; --to selects another.",
+                kind.get_name()
+            );
+            current.target.clone()
+        }
+        None => current.previous_target.clone(),
+        Some(0) => Target::default(),
+        Some(version) => (session
+            .register
+            .list_history(&Key::Rollout(kind))
+            .into_iter())
+        .find(|entry| entry.body().version == version)
+        .and_then(|entry| Some(read_rollout(entry)?.target.clone()))
+        .with_context(|| {
+            format!(
+                "nothing was changed, because there is no {} rollout {version}",
+                kind.get_name()
+            )
+        })?,
+    };
+    let kept_files = [&current.target, &current.previous_target].map(|kept| &kept.files);
+    if let Some(file) = target
+        .files
+        .first()
+        .filter(|_| !kept_files.contains(&&target.files))
+    {
+        bail!(
+            "nothing was changed, because the boxes have deleted {:?}; run `kvmesh rollout model` with that file",
+            file.name
+        );
+    }
+    let question = format!("Return every box to {}?", describe_target(kind, &target));
+    let rollout = match target == current.target {
+        true => current,
+        false => Rollout {
+            is_rollback: true,
+            ..Rollout::new(rand::random(), target, current.target)
+        },
+    };
+    let rollout = options.apply_options(rollout);
+    submit_rollout(&session, kind, rollout, &question, &options.change_options)
+}
+
+fn print_progress(options: &ViewerOptions, output: Output) -> anyhow::Result<()> {
+    // A switch of the box ends its viewers' sessions.
+    let poll_building = || options.poll_building(Duration::MAX);
+    let building = poll_building().or_else(|_| poll_building())?;
+    let mut rows = Rows::default();
+    push_rollout_rows(&mut rows, &building.rollouts);
+    for zone in building
+        .zones
+        .iter()
+        .filter(|zone| zone.box_count.is_none())
+    {
+        rows.push(
+            "Warning",
+            format!(
+                "The zone {} does not respond, and is not counted.",
+                zone.name
+            ),
+        );
+    }
+    let text = match building.rollouts.is_empty() {
+        true => "Nothing has been rolled out.".to_owned(),
+        false => rows.format_text(),
+    };
+    output.print_result(
+        json!({"rollouts": building.rollouts, "zones": building.zones}),
+        &text,
+    )
+}

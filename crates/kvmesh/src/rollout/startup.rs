@@ -1,0 +1,209 @@
+//! Selects and loads what a starting box runs.
+//!
+//! Only a process that the [`super::Driver`] has started tries a new target, and the selection is
+//! saved only once that works. So a start after any interruption runs what the box had before.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use kvmesh_core::identity::PublicKey;
+use kvmesh_engine::Model;
+use kvmesh_log::rollouts::{FailureCause, RolloutKind};
+use kvmesh_platform::os::open_disk;
+use tokio::time::Instant;
+
+use super::health_check::{check_in_child, classify_load_error};
+use super::model_files::{delete_other_models, verify_files};
+use super::state::{Attempt, Failure, SwitchState, Targets, apply_targets};
+use crate::config::Config;
+use crate::model::integrity::verify_model_files;
+use crate::model::load_model;
+
+/// Names the kind whose saved attempt this process is to make.
+pub const SWITCH_VARIABLE: &str = "KVMESH_SWITCH";
+
+pub struct Startup {
+    /// Without the rollouts.
+    pub(super) base_config: Config,
+    pub(super) operator: Option<PublicKey>,
+    /// `None` while it is unreadable.
+    pub(super) state: Option<SwitchState>,
+    /// Differs from the state's if those have failed to load.
+    pub(super) running_targets: Targets,
+    pub(super) load_time: Duration,
+    /// Of an attempt that has passed its check.
+    switched_kind: Option<RolloutKind>,
+    program_path: PathBuf,
+}
+
+impl Startup {
+    pub async fn new(
+        base_config: Config,
+        operator: Option<PublicKey>,
+        program_path: PathBuf,
+    ) -> Self {
+        let state = SwitchState::load(&open_disk(&base_config.data_directory), operator).await;
+        Self {
+            state: (state.inspect_err(|error| {
+                tracing::warn!("ignoring the rollouts until their state is readable: {error}");
+            }))
+            .ok(),
+            base_config,
+            operator,
+            running_targets: Targets::default(),
+            load_time: Duration::ZERO,
+            switched_kind: None,
+            program_path,
+        }
+    }
+
+    /// Returns the model and its configuration. Fails only if the box's own model does not load either.
+    pub async fn load_model(&mut self) -> anyhow::Result<(Model, Config)> {
+        let start_time = Instant::now();
+        let result = match self.run_attempt().await {
+            Some(result) => Ok(result),
+            None => self.load_selected_model().await,
+        };
+        self.load_time = start_time.elapsed();
+        result
+    }
+
+    async fn run_attempt(&mut self) -> Option<(Model, Config)> {
+        let name = std::env::var(SWITCH_VARIABLE).ok()?;
+        let kind = (RolloutKind::ALL.into_iter()).find(|kind| kind.get_name() == name)?;
+        let state = self.state.as_ref()?;
+        let Attempt { selection, .. } = state.attempts[kind].as_ref()?;
+        tracing::info!("trying the {name} rollout {}", selection.version);
+        let mut targets = state.get_targets();
+        let previous_config = apply_targets(&self.base_config, &targets).ok();
+        targets[kind] = selection.target.clone();
+        if let Err(error) = self.verify_targets(&targets).await {
+            tracing::warn!("the {name} rollout waits for another download: {error:#}");
+            return None;
+        }
+        let result = async {
+            let config = apply_targets(&self.base_config, &targets)
+                .map_err(|error| Failure::new(FailureCause::InvalidSettings, error))?;
+            let changes_engine = previous_config.is_none_or(|mut previous| {
+                previous.model.default_temperature = config.model.default_temperature;
+                previous.model != config.model
+            });
+            if changes_engine && config.lab.stand_in.is_none() {
+                let (program_path, config) = (self.program_path.clone(), config.clone());
+                run_blocking(move || check_in_child(&program_path, &config)).await?;
+            }
+            let model = self.load_verified_model(&config).await;
+            Ok::<_, Failure>((model.map_err(classify_load_error)?, config))
+        };
+        match result.await {
+            Ok(result) => {
+                (self.running_targets, self.switched_kind) = (targets, Some(kind));
+                Some(result)
+            }
+            Err(failure) => {
+                tracing::warn!("the {name} rollout has failed on this box: {failure}");
+                self.state.as_mut()?.attempts[kind].as_mut()?.failure = Some(failure);
+                self.save_state().await;
+                None
+            }
+        }
+    }
+
+    /// Gives up the rolled-out settings, the model, and then both. The driver tries them again.
+    async fn load_selected_model(&mut self) -> anyhow::Result<(Model, Config)> {
+        let selected_targets =
+            (self.state.as_ref()).map_or_else(Targets::default, SwitchState::get_targets);
+        let remove_target = |kind| {
+            let mut targets = selected_targets.clone();
+            targets[kind] = Default::default();
+            targets
+        };
+        let [without_model, without_settings] = RolloutKind::ALL.map(remove_target);
+        let mut tried_targets = vec![Targets::default()];
+        for targets in [selected_targets, without_settings, without_model] {
+            if tried_targets.contains(&targets) {
+                continue;
+            }
+            let load = async {
+                let config = apply_targets(&self.base_config, &targets)?;
+                self.verify_targets(&targets).await?;
+                anyhow::Ok((self.load_verified_model(&config).await?, config))
+            };
+            match load.await {
+                Ok(result) => {
+                    self.running_targets = targets;
+                    return Ok(result);
+                }
+                Err(error) => tracing::warn!("cannot start with what was rolled out: {error:#}"),
+            }
+            tried_targets.push(targets);
+        }
+        let model = self.load_verified_model(&self.base_config).await?;
+        Ok((model, self.base_config.clone()))
+    }
+
+    async fn verify_targets(&self, targets: &Targets) -> anyhow::Result<()> {
+        if !self.base_config.model.follow_rollouts {
+            return Ok(());
+        }
+        let data_directory = self.base_config.data_directory.clone();
+        let target = targets[RolloutKind::Model].clone();
+        run_blocking(move || verify_files(&data_directory, &target)).await
+    }
+
+    /// Checks the box's own model for damage. [`Self::verify_targets`] checks any other.
+    async fn load_verified_model(&self, config: &Config) -> anyhow::Result<Model> {
+        tracing::info!("loading and checking the model");
+        let is_own_model = config.model.path == self.base_config.model.path;
+        let config = config.clone();
+        run_blocking(move || {
+            if is_own_model {
+                let disk = open_disk(&config.data_directory);
+                tokio::runtime::Handle::current().block_on(verify_model_files(&config, &disk))?;
+            }
+            load_model(&config)
+        })
+        .await
+    }
+
+    /// Call once the node has started. Makes a successful attempt the box's selection.
+    pub async fn commit_attempt(&mut self) {
+        let Some(state) = &mut self.state else { return };
+        if let Some(kind) = self.switched_kind
+            && let Some(attempt) = state.attempts[kind].take()
+        {
+            state.adopt_selection(kind, attempt.selection, &self.base_config);
+            state.duration_s = self.load_time.as_secs() as u32;
+            if !self.save_state().await {
+                return;
+            }
+        }
+        let data_directory = self.base_config.data_directory.clone();
+        let targets = self.state.as_ref().map(SwitchState::get_targets);
+        let target = targets.unwrap_or_default()[RolloutKind::Model].clone();
+        if let Err(error) =
+            run_blocking(move || delete_other_models(&data_directory, &target)).await
+        {
+            tracing::warn!("cannot delete the models of earlier rollouts: {error}");
+        }
+    }
+
+    async fn save_state(&self) -> bool {
+        let Some(state) = &self.state else {
+            return false;
+        };
+        let result = state
+            .save(&open_disk(&self.base_config.data_directory))
+            .await;
+        (result.inspect_err(|error| tracing::warn!("cannot save the rollouts' state: {error}")))
+            .is_ok()
+    }
+}
+
+/// Uses another thread, so that a running mesh keeps responding.
+pub(super) async fn run_blocking<T: Send + 'static>(
+    operation: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    (tokio::task::spawn_blocking(operation).await)
+        .unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
+}
