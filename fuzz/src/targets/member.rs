@@ -87,8 +87,9 @@ async fn send_traffic(
                 MemberTopic::DigestList,
                 MemberTopic::TemplateAdvertisement,
                 MemberTopic::Evidence,
+                MemberTopic::Rollout,
             ];
-            let (topic, slot) = (topics[usize::from(selector % 3)], selector / 3);
+            let (topic, slot) = (topics[usize::from(selector % 4)], selector / 4);
             let _ = mesh.publish_record(topic, slot.into(), payload, Urgency::Immediate);
         }
         _ => sleep_seconds(selector.into()).await,

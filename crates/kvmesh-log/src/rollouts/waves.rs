@@ -46,6 +46,7 @@ pub enum FailureCause {
     Crashed,
     Timeout,
     Interrupted,
+    UnusableTemplate,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -198,7 +199,7 @@ impl Waves {
     }
 
     /// Returns the time from the first wave's end to the turn of `id`, or `None` in the first wave.
-    fn compute_delay(&self, id: &NodeId) -> Option<Duration> {
+    fn compute_delay(&self, id: &NodeId, awaits_origin: bool) -> Option<Duration> {
         if self.is_in_first_wave(id) {
             return None;
         }
@@ -211,7 +212,7 @@ impl Waves {
         if self.switched_count > self.iter_first_wave().count() + index {
             return Some(Duration::ZERO);
         }
-        let wave_count = wave_number + u32::from(self.lacks_origin) * ORIGIN_TIMEOUT_WAVE_COUNT;
+        let wave_count = wave_number + u32::from(awaits_origin) * ORIGIN_TIMEOUT_WAVE_COUNT;
         Some(self.wave_time * wave_count + self.spacing * index as u32)
     }
 }
@@ -249,9 +250,6 @@ impl WaveTimer {
         if has_files {
             self.ready_time.get_or_insert(now);
         }
-        let Some(delay) = waves.compute_delay(id) else {
-            return Duration::ZERO;
-        };
         // The first wave may be farther from the files' source, so it gets twice this box's time.
         let has_timed_out = (self.ready_time)
             .is_some_and(|time| now - time >= self.report_timeout + (time - self.start_time));
@@ -260,9 +258,14 @@ impl WaveTimer {
         } else if waves.has_first_wave_reported() || has_timed_out {
             self.first_wave_end_time.get_or_insert(now);
         }
-        match self.first_wave_end_time {
-            Some(time) => delay.saturating_sub(now - time),
-            None => delay + waves.wave_time,
+        let awaits_origin = waves.lacks_origin && self.first_wave_end_time.is_some();
+        match (
+            waves.compute_delay(id, awaits_origin),
+            self.first_wave_end_time,
+        ) {
+            (None, _) => Duration::ZERO,
+            (Some(delay), Some(time)) => delay.saturating_sub(now - time),
+            (Some(delay), None) => delay + MIN_WAVE_TIME,
         }
     }
 }

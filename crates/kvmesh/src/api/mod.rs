@@ -53,6 +53,7 @@ use admission::Admission;
 use error::ApiError;
 use recording::Recorder;
 pub use recording::parse_recording;
+pub(crate) use records::MIN_CHAT_TOKENS;
 pub use shutdown::Shutdown;
 pub(crate) use tls::{create_plain_refusal_router, create_tls_router};
 

@@ -21,7 +21,7 @@ use crate::admin_messages::{
 use crate::model::check_context;
 
 /// Room for the chat format, a short question and a short answer.
-const MIN_CHAT_TOKENS: usize = 32;
+pub const MIN_CHAT_TOKENS: usize = 32;
 /// The labels in one error message.
 const MAX_LISTED_LABEL_COUNT: usize = 10;
 

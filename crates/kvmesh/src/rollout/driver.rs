@@ -13,6 +13,7 @@ use kvmesh_node::rollouts::{RolloutView, wait_for_wave_change};
 use kvmesh_platform::Disk;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::health_check::leaves_room_for_chat;
 use super::model_files::link_files;
 use super::startup::{Startup, run_blocking};
 use super::state::{Attempt, Failure, PerKind, Selection, SwitchState, apply_targets};
@@ -312,12 +313,26 @@ impl Driver {
         let is_due = failure.is_none();
         next_state.attempts[kind] = Some(Attempt {
             selection: Selection::from(view),
+            template_text: self.find_longest_template(),
             start_count: previous_attempt.map_or(0, |attempt| attempt.start_count) + 1,
             failure,
         });
         next_state.save(&*self.disk).await?;
         *state = next_state;
         Ok(is_due)
+    }
+
+    fn find_longest_template(&self) -> Option<Arc<str>> {
+        let statuses = self.node.get_status().published_templates.into_iter();
+        let name = statuses
+            .filter(|status| {
+                !status.is_staged
+                    && leaves_room_for_chat(status.token_count, self.node.model_info())
+            })
+            .max_by_key(|status| status.token_count)?
+            .name;
+        let mut templates = self.node.mesh()?.get_published_templates().into_iter();
+        templates.find(|template| template.name == name)?.text
     }
 
     fn list_notes(&self, state: &SwitchState, view: &RolloutView, phase: Phase) -> Vec<String> {

@@ -12,7 +12,7 @@ use kvmesh_log::rollouts::{FailureCause, RolloutKind};
 use kvmesh_platform::os::open_disk;
 use tokio::time::Instant;
 
-use super::health_check::{check_in_child, classify_load_error};
+use super::health_check::{check_in_child, check_template, classify_load_error};
 use super::model_files::{delete_other_models, verify_files};
 use super::state::{Attempt, Failure, SwitchState, Targets, apply_targets};
 use crate::config::Config;
@@ -72,7 +72,11 @@ impl Startup {
         let name = std::env::var(SWITCH_VARIABLE).ok()?;
         let kind = (RolloutKind::ALL.into_iter()).find(|kind| kind.get_name() == name)?;
         let state = self.state.as_ref()?;
-        let Attempt { selection, .. } = state.attempts[kind].as_ref()?;
+        let Attempt {
+            selection,
+            template_text,
+            ..
+        } = state.attempts[kind].as_ref()?;
         tracing::info!("trying the {name} rollout {}", selection.version);
         let mut targets = state.get_targets();
         let previous_config = apply_targets(&self.base_config, &targets).ok();
@@ -92,8 +96,11 @@ impl Startup {
                 let (program_path, config) = (self.program_path.clone(), config.clone());
                 run_blocking(move || check_in_child(&program_path, &config)).await?;
             }
-            let model = self.load_verified_model(&config).await;
-            Ok::<_, Failure>((model.map_err(classify_load_error)?, config))
+            let model = (self.load_verified_model(&config).await).map_err(classify_load_error)?;
+            if let Some(text) = template_text {
+                check_template(&model, text)?;
+            }
+            Ok::<_, Failure>((model, config))
         };
         match result.await {
             Ok(result) => {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::ops::{Index, IndexMut};
+use std::sync::Arc;
 
 use kvmesh_core::identity::PublicKey;
 use kvmesh_log::EntryId;
@@ -79,6 +80,8 @@ impl From<&RolloutView> for Selection {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Attempt {
     pub selection: Selection,
+    /// The longest published text that the box can use now. It must stay usable.
+    pub template_text: Option<Arc<str>>,
     /// Saved before each try, because a crash or a power cut leaves no other trace.
     pub start_count: u32,
     pub failure: Option<Failure>,

@@ -49,7 +49,10 @@ impl Phase {
             Self::Failed(FailureCause::Crashed) => "the check crashed or ran out of memory",
             Self::Failed(FailureCause::Timeout) => "the check timed out",
             Self::Failed(FailureCause::Interrupted) => "every attempt was interrupted",
-            Self::Unknown => "off or not yet informed",
+            Self::Failed(FailureCause::UnusableTemplate) => {
+                "a published template would not fit the context"
+            }
+            Self::Unknown => "off, restarting or not yet informed",
         }
     }
 }

@@ -36,8 +36,9 @@ pub struct RolloutProgress {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RolloutState {
-    /// No box that responds has anything left to do.
     Finished,
+    /// The only boxes left are off, or are loading a model.
+    AwaitsSilentBoxes,
     Running,
     PausedByFailures,
     Paused,
@@ -92,10 +93,11 @@ impl RolloutProgress {
                 // An outcome lasts while its box is off.
                 .filter(|report| !is_off || report.phase.is_final());
             let phase = report.map_or(Phase::Unknown, |report| report.phase);
-            // A box that has no report is loading its model, or has yet to get the entry.
-            if !(phase.is_final() || is_off) {
-                progress.state = progress.state.max(RolloutState::Running);
-            }
+            progress.state = progress.state.max(match (phase.is_final(), is_off) {
+                (true, _) => RolloutState::Finished,
+                (false, true) => RolloutState::AwaitsSilentBoxes,
+                (false, false) => RolloutState::Running,
+            });
             percent_sum += f64::from(report.map_or(0, |report| report.downloaded_percent.min(100)));
             let remaining_time_s = report.and_then(|report| report.remaining_time_s);
             progress.remaining_time_s = progress.remaining_time_s.max(remaining_time_s);
@@ -167,18 +169,22 @@ impl RolloutProgress {
         self.update_summary();
     }
 
+    pub(super) fn record_silent_zone(&mut self) {
+        self.state = self.state.max(RolloutState::AwaitsSilentBoxes);
+        self.update_summary();
+    }
+
     fn update_summary(&mut self) {
         self.done_count = self.count_boxes(|phase| phase == Phase::Done);
         self.failed_count = self.count_boxes(Phase::is_failure);
-        let silent_count = self.count_boxes(|phase| phase == Phase::Unknown);
         let mut state = match (self.state, self.remaining_time_s) {
             (RolloutState::Paused, _) => "paused by the operator".to_owned(),
             (RolloutState::PausedByFailures, _) => format!(
                 "paused, because at least {} % of a wave failed; run `kvmesh rollout rollback` or `resume`",
                 self.pause_percent
             ),
-            (RolloutState::Finished, _) if silent_count == 0 => "finished".to_owned(),
-            (RolloutState::Finished, _) => {
+            (RolloutState::Finished, _) => "finished".to_owned(),
+            (RolloutState::AwaitsSilentBoxes, _) => {
                 "the boxes that do not respond follow by themselves".to_owned()
             }
             (_, None) => "running".to_owned(),

@@ -106,6 +106,9 @@ impl SiteViewer {
                     status.merge_zone(zone_status);
                 }
                 Err(cause) => {
+                    for rollout in &mut status.rollouts {
+                        rollout.record_silent_zone();
+                    }
                     status.warnings.insert(0, format!(
                         "The zone {name} is missing from this view, and gets no changes: {cause}. Check its gateways and their cable."
                     ));
