@@ -27,6 +27,7 @@ mod named_templates;
 mod operator_commands;
 mod quorum;
 mod request_fields;
+mod rollouts;
 mod shared_texts;
 mod signals;
 mod structured_output;

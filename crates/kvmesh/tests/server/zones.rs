@@ -289,3 +289,20 @@ fn bad_zone_commands_change_nothing() {
     assert!(!path.exists());
     site.publish_text("a zone without an invitation delays nothing");
 }
+
+#[test]
+fn model_rollout_reaches_every_zone() {
+    let site = Site::start(3);
+    let path = site.main_boxes[0].directory.path().join("tiny.gguf");
+    crate::common::tiny_model::TinyModel::new(1).write_file(&path);
+    site.run_command(&["rollout", "model", path.to_str().unwrap(), "--yes"]);
+    wait_until("all boxes have switched", || {
+        let arguments = ["rollout", "status", "--json", &site.key_option];
+        let output = site.main_boxes[2].run_command(&arguments);
+        let status: Value = serde_json::from_slice(&output.stdout).unwrap();
+        (status["rollouts"][0]["summary"] == "6 of 6 boxes done, finished").then_some(())
+    });
+    for test_box in &site.east_boxes {
+        assert_eq!(test_box.get_json("/status")["report"]["model_name"], "tiny");
+    }
+}

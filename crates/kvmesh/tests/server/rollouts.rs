@@ -1,0 +1,476 @@
+//! `kvmesh rollout`, with tiny real models.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use kvmesh::config::Config;
+use kvmesh::data_directory::Endpoint;
+use kvmesh_engine::{Message, Prompt, Role, generate_uncached};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::common::TIMEOUT;
+use crate::common::tiny_model::TinyModel;
+use crate::harness::{ANSWER_TOKENS, CHAT_PATH, TestBox, create_text, run_future, wait_until};
+
+const BUDGET_KEY: &str = "cache.budget_bytes";
+const LOG_FILE_NAME: &str = "kvmesh.log";
+
+struct Building {
+    boxes: Vec<TestBox>,
+    key_option: String,
+}
+
+impl Building {
+    fn start(box_count: usize, configure: impl Fn(usize, &mut Config)) -> Self {
+        let labels = Vec::from_iter((0..box_count).map(|index| format!("{index}A")));
+        let mut boxes: Vec<TestBox> = Vec::new();
+        for (index, label) in labels.iter().enumerate() {
+            let mut test_box = TestBox::new();
+            test_box.enrol_box(label, boxes.first());
+            test_box.config.model.thread_count = Some(1);
+            test_box.config.mark_settings_as_presets();
+            configure(index, &mut test_box.config);
+            start_with_log(&mut test_box);
+            boxes.push(test_box);
+        }
+        for test_box in &boxes {
+            test_box.wait_for_members(box_count);
+        }
+        boxes[0].close_invitation(&Vec::from_iter(labels.iter().map(String::as_str)));
+        let key_option = boxes[0].write_operator_key();
+        Self { boxes, key_option }
+    }
+
+    #[track_caller]
+    fn run_rollout(&self, arguments: &[&str]) -> Value {
+        let arguments = [&["rollout"], arguments, &["--yes", &self.key_option]].concat();
+        self.boxes[0].run_json_command(&arguments)
+    }
+
+    #[track_caller]
+    fn wait_for_state(&self, state: &str) -> Value {
+        wait_until(state, || {
+            let arguments = ["rollout", "status", "--json", &self.key_option];
+            let output = self.boxes[0].run_command(&arguments);
+            let mut status: Value = serde_json::from_slice(&output.stdout).unwrap();
+            (status["rollouts"][0]["state"] == state).then(|| status["rollouts"][0].take())
+        })
+    }
+
+    fn write_model(&self, name: &str, model: TinyModel) -> String {
+        let path = self.boxes[0].directory.path().join(name);
+        model.write_file(&path);
+        path.display().to_string()
+    }
+}
+
+fn start_with_log(test_box: &mut TestBox) {
+    let mut command = test_box.create_command(&["serve"]);
+    let log = std::fs::File::create(test_box.directory.path().join(LOG_FILE_NAME));
+    command.stderr(log.unwrap());
+    test_box.start_command(command);
+}
+
+/// Since the last [`start_with_log`].
+fn count_log_lines(test_box: &TestBox, text: &str) -> usize {
+    let log = std::fs::read_to_string(test_box.directory.path().join(LOG_FILE_NAME));
+    log.unwrap().matches(text).count()
+}
+
+/// Returns `None` if a switch has closed the connection.
+fn try_request(url: &str, body: Option<Value>) -> Option<Value> {
+    let config = ureq::Agent::config_builder().proxy(None);
+    let agent = config.timeout_global(Some(TIMEOUT)).build().new_agent();
+    let response = match body {
+        Some(body) => agent.post(url).send_json(body),
+        None => agent.get(url).call(),
+    };
+    response.ok()?.body_mut().read_json().ok()
+}
+
+#[track_caller]
+fn wait_for_report(test_box: &TestBox, pointer: &str, expected: impl Into<Value>) -> Value {
+    let expected = expected.into();
+    wait_until(&format!("{pointer} is {expected}"), || {
+        let status = try_request(&format!("{}/status", test_box.url), None)?;
+        (status["report"].pointer(pointer) == Some(&expected)).then_some(status)
+    })
+}
+
+fn copy_directory(source: &Path, destination: &Path) {
+    let _ = std::fs::remove_dir_all(destination);
+    let status = Command::new("cp")
+        .arg("-a")
+        .args([source, destination])
+        .status();
+    assert!(status.unwrap().success());
+}
+
+#[test]
+fn setting_reaches_every_box_unless_its_resident_has_chosen_it() {
+    let mut building = Building::start(4, |index, config| {
+        if index == 1 {
+            config.cache.budget_bytes = 7_000_000;
+        }
+        config.mesh.sharing = index != 2;
+    });
+    building.boxes[3].stop_process(Signal::TERM);
+    let process_id = Endpoint::load(&building.boxes[2].config.data_directory)
+        .unwrap()
+        .pid;
+    let assignment = format!("{BUDGET_KEY}=5_000_000");
+    assert_eq!(building.run_rollout(&["config", &assignment])["version"], 1);
+    assert_eq!(
+        building.run_rollout(&["config", &assignment])["is_changed"],
+        false
+    );
+    start_with_log(&mut building.boxes[3]);
+    for index in [0, 2, 3] {
+        wait_for_report(&building.boxes[index], "/cache_budget_bytes", 5_000_000);
+    }
+    assert_eq!(building.wait_for_state("finished")["done_count"], 3);
+
+    let status = wait_for_report(&building.boxes[2], "/rollouts/0/phase", "done");
+    assert_eq!(status["report"]["is_sharing"], false);
+    let change =
+        format!("The operator's config rollout 1 changed {BUDGET_KEY} from 1000000000 to 5000000.");
+    assert_eq!(status["rollouts"]["changes"], json!([change]));
+    assert_eq!(
+        Endpoint::load(&building.boxes[2].config.data_directory)
+            .unwrap()
+            .pid,
+        process_id
+    );
+    let config = building.boxes[2].run_json_command(&["config", "show"]);
+    assert_eq!(config["cache"]["budget_bytes"], 5_000_000);
+    let status = wait_for_report(&building.boxes[1], "/rollouts/0/phase", "declined");
+    assert_eq!(status["report"]["cache_budget_bytes"], 7_000_000);
+    assert_eq!(count_log_lines(&building.boxes[1], "restarting"), 0);
+
+    building.run_rollout(&["rollback"]);
+    assert_eq!(building.run_rollout(&["rollback"])["is_changed"], false);
+    for index in [0, 2, 3] {
+        wait_for_report(&building.boxes[index], "/cache_budget_bytes", 1_000_000_000);
+    }
+}
+
+#[test]
+fn box_that_has_missed_a_pause_does_not_switch() {
+    let mut building = Building::start(4, |_, _| {});
+    let assignment = format!("{BUDGET_KEY}=5000000");
+    building.run_rollout(&["config", &assignment, "--wave-time=3600"]);
+    let has_switched = |test_box: &TestBox| count_log_lines(test_box, "trying the config") > 0;
+    let progress = wait_until("the first wave has switched", || {
+        Some(building.wait_for_state("running")).filter(|progress| progress["done_count"] == 2)
+    });
+    assert!((3500..3700).contains(&progress["remaining_time_s"].as_u64().unwrap()));
+    let index = (1..4)
+        .find(|index| !has_switched(&building.boxes[*index]))
+        .unwrap();
+
+    // The box's turn comes, but it cannot save its attempt.
+    let state_path = building.boxes[index]
+        .config
+        .data_directory
+        .join("rollout-state");
+    std::fs::write(&state_path, "").unwrap();
+    building.run_rollout(&["config", &assignment, "--wave-time=0"]);
+    wait_for_report(&building.boxes[index], "/rollouts/0/phase", "disk_error");
+    building.boxes[index].stop_process(Signal::TERM);
+    std::fs::remove_file(state_path).unwrap();
+    assert_eq!(building.run_rollout(&["pause"])["is_paused"], true);
+    building.wait_for_state("paused");
+
+    let others = Vec::from_iter((0..4).filter(|other| *other != index));
+    for other in &others {
+        building.boxes[*other].send_signal(Signal::STOP);
+    }
+    start_with_log(&mut building.boxes[index]);
+    // Longer than a wave and the idle time.
+    std::thread::sleep(Duration::from_secs(8));
+    for other in &others {
+        building.boxes[*other].send_signal(Signal::CONT);
+    }
+    wait_for_report(
+        &building.boxes[index],
+        "/rollouts/0/remaining_time_s",
+        Value::Null,
+    );
+    assert!(!has_switched(&building.boxes[index]));
+    building.run_rollout(&["resume"]);
+    for test_box in &building.boxes {
+        wait_for_report(test_box, "/cache_budget_bytes", 5_000_000);
+    }
+}
+
+#[test]
+fn context_that_is_too_short_for_a_published_template_is_not_adopted() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("tiny.gguf");
+    TinyModel::new(1).write_file(&path);
+    let building = Building::start(3, |_, config| {
+        (config.model.path, config.lab.stand_in) = (Some(path.clone()), None);
+    });
+    building.boxes[0].publish_text(&create_text("rule", 60), &[&building.key_option]);
+    // Otherwise the box may see the other one's failure before its own attempt.
+    building.run_rollout(&["config", "model.context_tokens=256", "--pause-percent=100"]);
+    wait_for_report(
+        &building.boxes[0],
+        "/rollouts/0/phase/failed",
+        "unusable_template",
+    );
+    let body = json!({"model": "house", "messages": [{"role": "user", "content": "Hello"}], "max_tokens": 1});
+    assert_eq!(building.boxes[0].post_json(CHAT_PATH, &body).status, 200);
+    building.wait_for_state("paused_by_failures");
+}
+
+#[test]
+fn bad_input_changes_nothing() {
+    let building = Building::start(1, |_, _| {});
+    let test_box = &building.boxes[0];
+    let text_path = test_box.write_file("text.gguf", "no model");
+    let model_path = building.write_model("tiny.gguf", TinyModel::new(1));
+    test_box.write_file("tiny.gguf.calibration", "no calibration");
+    for (arguments, expected_message) in [
+        (
+            &["config", "mesh.sharing=true"][..],
+            "cannot set \"mesh.sharing\"",
+        ),
+        (
+            &["config", "cache.reuse_pasted_templates=true"],
+            "cannot set",
+        ),
+        (&["config", "model.thread_count"], "KEY=VALUE"),
+        (&["config", "model.thread_count=0"], "from 1 to 256"),
+        (&["config", "cache.budget_bytes=1GB"], "not a valid number"),
+        (&["config", "model.state_format=f32"], "expected one of"),
+        (
+            &["config", "model.thread_count="],
+            "no setting has been rolled out",
+        ),
+        (
+            &["model", "absent.gguf"],
+            "cannot read the model file absent.gguf",
+        ),
+        (&["model", "/"], "is not a file"),
+        (&["model", &text_path], "the model fails on this computer"),
+        (&["model", &model_path], "the calibration is unusable"),
+        (
+            &["model", &model_path, "--pause-percent=0"],
+            "0 is not in 1..=100",
+        ),
+        (&["pause"], "there is no such rollout"),
+        (&["rollback", "model"], "there is no such rollout"),
+    ] {
+        let options = ["--yes", "--accept-members", &building.key_option];
+        test_box.assert_failure(
+            &[&["rollout"], arguments, &options].concat(),
+            expected_message,
+        );
+    }
+    assert_eq!(building.run_rollout(&["status"])["rollouts"], json!([]));
+}
+
+#[test]
+fn unusable_model_stops_at_the_first_wave_and_leaves_its_boxes_working() {
+    const CONTEXT_TOKENS: u32 = 1 << 20;
+    let building = Building::start(4, |_, config| {
+        config.model.context_tokens = Some(CONTEXT_TOKENS as usize);
+    });
+    let truncated_path = building.write_model("truncated.gguf", TinyModel::new(1));
+    let file = std::fs::File::options().write(true).open(&truncated_path);
+    file.unwrap().set_len(50_000).unwrap();
+    let machine = rustix::system::sysinfo();
+    let token_bytes = machine.totalram * u64::from(machine.mem_unit) / u64::from(CONTEXT_TOKENS);
+    let large_model = TinyModel {
+        layer_count: (token_bytes / (128 * 128) + 1) as u32,
+        head_count: 128,
+        context_tokens: CONTEXT_TOKENS,
+        seed: 1,
+    };
+    // llama.cpp aborts at more than 512 layers.
+    let aborting_model = TinyModel {
+        layer_count: 513,
+        head_count: 1,
+        ..TinyModel::new(1)
+    };
+    for (path, cause) in [
+        (truncated_path, "invalid_model"),
+        (
+            building.write_model("large.gguf", large_model),
+            "insufficient_memory",
+        ),
+        (
+            building.write_model("aborting.gguf", aborting_model),
+            "crashed",
+        ),
+    ] {
+        let result =
+            building.run_rollout(&["model", &path, "--skip-check", "--airtime-percent=100"]);
+        let attempt_line = format!("trying the model rollout {}", result["version"]);
+        let progress = wait_until("a failure is listed", || {
+            let progress = building.wait_for_state("paused_by_failures");
+            (progress["failed_count"] != 0).then_some(progress)
+        });
+        let phases = progress["phases"].as_array().unwrap();
+        assert!(
+            phases.iter().any(|group| group["phase"]["failed"] == cause),
+            "{progress}"
+        );
+        let mut attempt_count = 0;
+        for test_box in &building.boxes {
+            test_box.check_answer("rules", "question", false);
+            attempt_count += count_log_lines(test_box, &attempt_line);
+        }
+        assert!((1..=2).contains(&attempt_count), "{attempt_count}");
+    }
+    let arguments = ["status", "--building", &building.key_option];
+    let output = building.boxes[0].run_command(&arguments);
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(
+        !output.status.success() && text.contains("Rollout failed"),
+        "{text}"
+    );
+    assert_eq!(
+        building.run_rollout(&["rollback"])["target"],
+        "each box's own model"
+    );
+    assert_eq!(building.wait_for_state("finished")["done_count"], 4);
+}
+
+/// Returns the model's fingerprint, and its answers to `questions` without a cache.
+fn compute_answers(path: PathBuf, house_text: &str, questions: &[String]) -> (String, Vec<String>) {
+    let mut config = Config::default();
+    (config.model.path, config.model.thread_count) = (Some(path), Some(1));
+    let mut model = kvmesh::load_model(&config).unwrap();
+    let answers = Vec::from_iter(questions.iter().map(|question| {
+        let messages = vec![
+            Message::new(Role::System, house_text),
+            Message::new(Role::User, question),
+        ];
+        let prompt = Prompt::Chat {
+            messages,
+            tools: Vec::new(),
+        };
+        run_future(generate_uncached(&mut model, &prompt, ANSWER_TOKENS)).unwrap()
+    }));
+    (model.info.fingerprint.to_string(), answers)
+}
+
+/// Stops the clients also after a panic.
+struct StopOnDrop<'a>(&'a AtomicBool);
+
+impl Drop for StopOnDrop<'_> {
+    fn drop(&mut self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+#[test]
+fn mesh_moves_to_another_model_and_back_under_load_and_kills() {
+    let directory = tempfile::tempdir().unwrap();
+    let paths = ["old.gguf", "new.gguf"].map(|name| directory.path().join(name));
+    let house_text = create_text("rule", 60);
+    let questions = Vec::from_iter((0..4).map(|index| format!("Question {index}?")));
+    let mut expected_answers = BTreeMap::new();
+    for (seed, path) in (0..).zip(&paths) {
+        TinyModel::new(seed).write_file(path);
+        let (fingerprint, answers) = compute_answers(path.clone(), &house_text, &questions);
+        assert!(expected_answers.values().all(|other| *other != answers));
+        expected_answers.insert(fingerprint, answers);
+    }
+    let mut building = Building::start(4, |index, config| {
+        config.mesh.sharing = index != 3;
+        (config.model.path, config.lab.stand_in) = (Some(paths[0].clone()), None);
+    });
+    building.boxes[0].publish_text(&house_text, &[&building.key_option]);
+    let urls = Vec::from_iter(
+        building
+            .boxes
+            .iter()
+            .map(|test_box| format!("{}{CHAT_PATH}", test_box.url)),
+    );
+    let should_stop = AtomicBool::new(false);
+    // Returns the fingerprint of each answer, and `None` for each failure.
+    let run_client = |url: &str| {
+        let mut fingerprints = Vec::new();
+        for (index, question) in questions.iter().enumerate().cycle() {
+            let messages = json!([{"role": "user", "content": question}]);
+            let body = json!({"model": "house", "messages": messages, "max_tokens": ANSWER_TOKENS});
+            fingerprints.push(try_request(url, Some(body)).map(|response| {
+                let fingerprint = response["kvmesh"]["model_fingerprint"].as_str().unwrap();
+                let answer = &response["choices"][0]["message"]["content"];
+                assert_eq!(*answer, expected_answers[fingerprint][index]);
+                fingerprint.to_owned()
+            }));
+            if should_stop.load(Ordering::Relaxed) {
+                break;
+            }
+            // Box 0 is never idle.
+            let delay_ms = if url == urls[0] || index < 3 {
+                50
+            } else {
+                1500
+            };
+            std::thread::sleep(Duration::from_millis(delay_ms));
+        }
+        fingerprints
+    };
+    std::thread::scope(|scope| {
+        let stop_guard = StopOnDrop(&should_stop);
+        let clients = Vec::from_iter(urls.iter().map(|url| scope.spawn(|| run_client(url))));
+        let old_disk = directory.path().join("old-disk");
+        for (arguments, name) in [
+            (&["model", paths[1].to_str().unwrap()][..], "new"),
+            (&["rollback"], "old"),
+        ] {
+            // During the download or the wait, the drain, and the check.
+            let phases = ["", "restarting for", "trying the model"];
+            let counts =
+                [0, 1, 2].map(|index| count_log_lines(&building.boxes[index + 1], phases[index]));
+            building.run_rollout(arguments);
+            std::thread::scope(|scope| {
+                for ((test_box, text), count) in
+                    building.boxes[1..].iter_mut().zip(phases).zip(counts)
+                {
+                    scope.spawn(move || {
+                        wait_until(text, || {
+                            (text.is_empty() || count_log_lines(test_box, text) > count)
+                                .then_some(())
+                        });
+                        test_box.stop_process(Signal::KILL);
+                        start_with_log(test_box);
+                    });
+                }
+            });
+            for test_box in &building.boxes {
+                wait_for_report(test_box, "/model_name", name);
+            }
+            if name == "new" {
+                building.boxes[1].stop_process(Signal::KILL);
+                copy_directory(&building.boxes[1].config.data_directory, &old_disk);
+                start_with_log(&mut building.boxes[1]);
+                wait_for_report(&building.boxes[1], "/model_name", name);
+                assert_eq!(count_log_lines(&building.boxes[1], "trying the model"), 0);
+            }
+        }
+        building.boxes[1].stop_process(Signal::KILL);
+        copy_directory(&old_disk, &building.boxes[1].config.data_directory);
+        start_with_log(&mut building.boxes[1]);
+        wait_for_report(&building.boxes[1], "/model_name", "old");
+        drop(stop_guard);
+        for (index, client) in clients.into_iter().enumerate() {
+            let mut fingerprints = client.join().unwrap();
+            fingerprints.dedup();
+            // A switch alone fails no request.
+            assert!(
+                index > 0 || (fingerprints.len() == 3 && !fingerprints.contains(&None)),
+                "{fingerprints:?}"
+            );
+        }
+    });
+}
