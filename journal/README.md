@@ -42,6 +42,7 @@ Each file records one design decision: the problem, every option with its number
 - [One sync protocol](sync.md)
 - [A fixed quorum confirms changes](quorum.md)
 - [Zones and gateways](zones.md)
+- [Rollouts: waves, and the switch on a box](rollouts.md)
 - [Editing a template from two computers](template-history.md)
 - [A quorum read after a start, a pause or an outage](quorum-reads.md), which replaced [the template check](template-freshness.md)
 - [Congestion after a template edit](template-edit-congestion.md)
