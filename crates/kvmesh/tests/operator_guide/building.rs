@@ -1,7 +1,7 @@
 //! Runs shell commands as the guide shows them.
 //!
 //! Only the machines are substituted: a directory and loopback ports for each, signals for
-//! `systemctl`, and a version of the stand-in engine for a model file.
+//! `systemctl`, and the stand-in engine for a box's own model.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -38,7 +38,8 @@ pub struct Machine {
 
 impl Machine {
     pub fn new(home_directory: PathBuf) -> Self {
-        let config = create_config(home_directory.join("data"));
+        let mut config = create_config(home_directory.join("data"));
+        config.mark_settings_as_presets();
         fs::create_dir_all(&config.data_directory).unwrap();
         fs::write(
             home_directory.join("kvmesh.toml"),
@@ -72,17 +73,6 @@ impl Machine {
 
     fn start_server(&mut self) {
         assert!(self.server.is_none(), "the box is already running");
-        if Config::load(&self.home_directory.join("kvmesh.toml"))
-            .unwrap()
-            .model
-            .path
-            .is_some()
-        {
-            let output = self
-                .create_shell("kvmesh config set lab.stand_in.model_version=1")
-                .output();
-            assert!(output.unwrap().status.success());
-        }
         let server = self
             .create_shell("exec kvmesh serve --log-level warn")
             .spawn()

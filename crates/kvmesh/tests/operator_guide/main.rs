@@ -10,6 +10,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::Instant;
 
 use building::Building;
+use common::tiny_model::TinyModel;
 
 const GUIDE: &str = include_str!("../../../../docs/operator-guide.md");
 
@@ -29,7 +30,7 @@ fn guide_works_on_real_processes() {
     for drive in ["usb", "backup"] {
         fs::create_dir(building.directory.path().join(drive)).unwrap();
     }
-    fs::write(building.directory.path().join("usb/new-model.gguf"), "").unwrap();
+    TinyModel::new(1).write_file(&building.directory.path().join("usb/new-model.gguf"));
     for (machine_name, script, expected_lines) in steps {
         let start_time = Instant::now();
         building.follow_step(machine_name, script, &expected_lines);
