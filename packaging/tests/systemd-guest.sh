@@ -173,6 +173,39 @@ stop_peer() {
 check_upload() { check_transfer packaged_box second_peer_box third_peer_box; }
 check_download() { check_transfer third_peer_box second_peer_box packaged_box; }
 
+has_rollout_phase() {
+    kvmesh status --json | jq --exit-status ".report.rollouts[0].phase == $1"
+}
+
+# The out-of-memory killer ends the check of one model, and the box then switches to another.
+check_rollout() {
+    export KVMESH_OPERATOR_KEY=/test/rollout.key
+    install_package ./kvmesh.deb
+    cp model.gguf /var/lib/kvmesh/model.gguf
+    kvmesh init
+    kvmesh invite rollout.invitation --join-address 127.0.0.1:11436
+    kvmesh join rollout.invitation --label 7F
+    systemctl start kvmesh
+    local process_id
+    process_id=$(get_unit_property MainPID)
+
+    mount -t tmpfs -o size=100% none /mnt
+    head --bytes "$(awk '/MemAvailable/ { print ($2 - 60000) * 1024 }' /proc/meminfo)" /dev/zero >/mnt/ballast
+    kvmesh rollout model real-model.gguf --skip-check --accept-members --yes
+    wait_until has_rollout_phase '{"failed": "crashed"}'
+    umount /mnt
+    dmesg | grep 'Out of memory: Killed'
+    assert_json "an answer after the failure" "$(ask_box packaged_box "Room 1 is open.")" '.answer != ""'
+
+    cp model.gguf other-model.gguf
+    kvmesh rollout model other-model.gguf --skip-check --yes
+    wait_until has_rollout_phase '"done"'
+    kvmesh status | grep 'changed the model from model.gguf to other-model.gguf'
+    assert_equal "the process and its restarts" "$process_id 0" "$(get_unit_property MainPID) $(get_unit_property NRestarts)"
+    rm other-model.gguf
+    check_purge
+}
+
 check_real_model_memory() {
     install_package ./kvmesh.deb
     cp real-model.gguf /var/lib/kvmesh/model.gguf

@@ -36,5 +36,6 @@ run_stage check_first_boot 512
 run_stage check_mesh 1024
 run_stage check_upload 1024
 run_stage check_download 1024
+run_stage check_rollout 512
 run_stage check_real_model_memory 512
 run_stage check_real_model_mesh 1024
