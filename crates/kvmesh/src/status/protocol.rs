@@ -122,10 +122,12 @@ fn encode_report(
 
 #[cfg(test)]
 mod tests {
+    use kvmesh_log::rollouts::{FailureCause, RolloutKind};
     use kvmesh_net::transport::{MAX_DATAGRAM_BYTES, SAFE_DATAGRAM_BYTES};
     use kvmesh_node::WaitCause;
 
     use super::*;
+    use crate::rollout::status::{Phase, RolloutReport};
     use crate::status::inventory::TagList;
     use crate::status::inventory::tests::create_templates;
     use crate::status::report::{MAX_NAME_BYTES, Usage};
@@ -136,6 +138,13 @@ mod tests {
             version: "x".repeat(MAX_NAME_BYTES),
             model_name: "x".repeat(MAX_NAME_BYTES),
             templates: create_templates(0..5000),
+            rollouts: Vec::from(RolloutKind::ALL.map(|kind| RolloutReport {
+                kind,
+                rollout_id: u64::MAX,
+                phase: Phase::Failed(FailureCause::Crashed),
+                downloaded_percent: 100,
+                remaining_time_s: Some(u32::MAX),
+            })),
             usage: Some(Usage::default()),
             ..BoxReport::default()
         };
