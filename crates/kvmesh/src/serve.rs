@@ -257,16 +257,7 @@ pub async fn run_server(
         };
         tracing::info!("restarting for the {} rollout", kind.get_name());
         drain.cancel();
-        if config.mesh.sharing {
-            let _ = tokio::time::timeout(DRAIN_TIMEOUT, connections).await;
-        } else {
-            // Other boxes notice the restart, so its time must not depend on a request.
-            let delay = rollout_driver.get_idle_time();
-            let _ = tokio::join!(
-                tokio::time::timeout(delay, connections),
-                tokio::time::sleep(delay)
-            );
-        }
+        let _ = tokio::time::timeout(DRAIN_TIMEOUT, connections).await;
         kind
     };
     let (mut should_restart, mut switch_kind) = (false, None);

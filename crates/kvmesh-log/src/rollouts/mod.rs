@@ -77,6 +77,13 @@ impl Rollout {
         }
     }
 
+    /// Yields the keys whose values differ from the previous target's. A key may repeat.
+    pub fn list_changed_keys(&self) -> impl Iterator<Item = &String> {
+        let (settings, previous) = (&self.target.settings, &self.previous_target.settings);
+        (settings.keys().chain(previous.keys()))
+            .filter(|key| settings.get(*key) != previous.get(*key))
+    }
+
     pub(crate) fn validate(&self, kind: RolloutKind) -> Result<(), EntryError> {
         self.target.validate(kind)?;
         self.previous_target.validate(kind)?;

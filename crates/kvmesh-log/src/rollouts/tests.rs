@@ -243,6 +243,22 @@ fn silent_first_wave_only_delays_the_others_and_catches_up_at_once() {
 }
 
 #[test]
+fn box_with_a_local_copy_waits_for_the_downloads_of_the_first_wave() {
+    let zone = TestZone::new(10);
+    let index = (0..10).find(|index| !zone.list_first_wave().contains(index));
+    let (id, waves) = (zone.members[index.unwrap()].0, zone.compute_waves());
+    let (start_time, hour) = (Instant::now(), Duration::from_secs(3600));
+    let mut timer = WaveTimer::new(REPORT_TIMEOUT, start_time);
+    timer.record_download_estimate(hour);
+    let results = [0, 1, 2, 3, 4].map(|count| {
+        timer
+            .poll_turn(&waves, &id, true, start_time + hour * count)
+            .is_zero()
+    });
+    assert_eq!(results, [false, false, false, false, true]);
+}
+
+#[test]
 fn box_that_declines_is_replaced_in_the_first_wave() {
     let mut zone = TestZone::new(10);
     let first_wave = zone.list_first_wave();

@@ -223,6 +223,8 @@ pub struct WaveTimer {
     /// For the reports of a first wave that has its files.
     report_timeout: Duration,
     start_time: Instant,
+    /// The longest estimate for this box's download.
+    download_time: Duration,
     /// When this box had the files.
     ready_time: Option<Instant>,
     first_wave_end_time: Option<Instant>,
@@ -233,9 +235,15 @@ impl WaveTimer {
         Self {
             report_timeout,
             start_time: now,
+            download_time: Duration::ZERO,
             ready_time: None,
             first_wave_end_time: None,
         }
+    }
+
+    /// Tells how long the first wave may need for its files, also if this box gets them from a USB drive.
+    pub fn record_download_estimate(&mut self, remaining_time: Duration) {
+        self.download_time = self.download_time.max(remaining_time);
     }
 
     /// Returns the time until the turn of the box `id`. Until the first wave has ended, that is a
@@ -251,8 +259,10 @@ impl WaveTimer {
             self.ready_time.get_or_insert(now);
         }
         // The first wave may be farther from the files' source, so it gets twice this box's time.
-        let has_timed_out = (self.ready_time)
-            .is_some_and(|time| now - time >= self.report_timeout + (time - self.start_time));
+        let has_timed_out = self.ready_time.is_some_and(|time| {
+            let download_time = self.download_time.max(time - self.start_time);
+            now - self.start_time >= self.report_timeout + 2 * download_time
+        });
         if waves.is_first_wave_failing() {
             self.first_wave_end_time = None;
         } else if waves.has_first_wave_reported() || has_timed_out {

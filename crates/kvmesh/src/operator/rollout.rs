@@ -26,6 +26,9 @@ use crate::rollout::status::describe_target;
 use crate::terminal::{Output, Rows, run_with_progress, sanitize_text};
 use crate::viewer::ViewerOptions;
 
+/// About one block. A smaller number was meant in another unit.
+const MIN_BUDGET_BYTES: u64 = 1_000_000;
+
 #[derive(Subcommand)]
 pub enum Command {
     /// Send a model and its calibration to every box, and let the boxes switch to it in waves
@@ -279,6 +282,10 @@ fn roll_out_model(
     if !skip_check {
         check_model(&config, has_calibration)?;
     }
+    eprintln!(
+        "On a box that does not set model.name, clients must then name a template or {:?} as their model.",
+        path.file_stem().unwrap_or_default()
+    );
     let submission = start_rollout(&session, RolloutKind::Model, target, options)?;
     for path in &paths {
         upload_file(&session.client, path).with_context(|| {
@@ -329,6 +336,17 @@ fn roll_out_settings(
     let session = OperatorSession::open(&options.change_options, true)?;
     let current = get_rollout(&session.register, RolloutKind::Config);
     let mut target = current.map_or_else(Target::default, |(_, rollout)| rollout.target.clone());
+    if let Some((entry, rollout)) = current
+        && (rollout.is_paused || has_too_many_failures(&session, RolloutKind::Config)?)
+        && let Some(key) =
+            (rollout.list_changed_keys()).find(|key| changes.iter().all(|(other, _)| other != *key))
+    {
+        bail!(
+            "nothing was changed, because this would also spread {key} of the paused config rollout {}; \
+             set that key too, or first run `kvmesh rollout rollback config` or `resume config`",
+            entry.body().version
+        );
+    }
     for (key, value) in changes {
         match value {
             Some(value) => target.settings.insert(key, value),
@@ -354,6 +372,10 @@ fn parse_assignment(assignment: &str) -> anyhow::Result<(String, Option<String>)
     let mut config = Config::default();
     apply_setting(&mut config, key, value)?;
     config.validate()?;
+    ensure!(
+        config.cache.budget_bytes >= MIN_BUDGET_BYTES,
+        "{key} is {value} bytes, which would empty every cache; the minimum is {MIN_BUDGET_BYTES}, and 2000000000 is 2 GB"
+    );
     Ok((key.into(), read_settings(&config).remove(key)))
 }
 

@@ -13,8 +13,8 @@ use kvmesh_node::rollouts::{RolloutView, wait_for_wave_change};
 use kvmesh_platform::Disk;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::health_check::leaves_room_for_chat;
 use super::model_files::link_files;
+use super::published_prompt::PublishedPrompt;
 use super::startup::{Startup, run_blocking};
 use super::state::{Attempt, Failure, PerKind, Selection, SwitchState, apply_targets};
 use super::status::{Phase, RolloutReport, RolloutStatus, SharedStatus, describe_target};
@@ -78,7 +78,7 @@ impl Driver {
 
     /// How long no request must have arrived before a switch. The longer the box takes to load its
     /// model, the more a next turn of a conversation would wait.
-    pub fn get_idle_time(&self) -> Duration {
+    fn get_idle_time(&self) -> Duration {
         (2 * self.startup.load_time).clamp(MIN_IDLE_TIME, MAX_IDLE_TIME)
     }
 
@@ -179,6 +179,7 @@ impl Driver {
             due_time: None,
             error_time: None,
         });
+        (turn.timer).record_download_estimate(download_time.unwrap_or_default());
         let has_files = report.phase == Phase::Waiting;
         let delay =
             (turn.timer).poll_turn(&view.waves, &mesh.local_id(), has_files, now.into_std());
@@ -191,12 +192,15 @@ impl Driver {
             turn.due_time = None;
             return (report, false);
         }
-        let due_time = *turn.due_time.get_or_insert(now);
-        // With sharing off, no packet may depend on a request, and a restart causes some.
-        let is_idle = !self.startup.base_config.mesh.sharing
+        let is_sharing = self.startup.base_config.mesh.sharing;
+        let due_time = *turn.due_time.get_or_insert_with(|| match is_sharing {
+            true => now,
+            false => now + draw_secret_delay(idle_time),
+        });
+        let is_idle = !is_sharing
             || self.shutdown.get_idle_duration() >= idle_time
             || now - due_time >= idle_time * MAX_DEFERRAL_FACTOR;
-        if !(is_idle && now - due_time >= MIN_IDLE_TIME && is_still_running(mesh, view).await) {
+        if !(is_idle && now >= due_time + MIN_IDLE_TIME && is_still_running(mesh, view).await) {
             return (report, false);
         }
         match self.save_attempt(state, view).await {
@@ -310,29 +314,16 @@ impl Driver {
             next_state.selections[other_kind]
                 .take_if(|selection| selection.target != targets[other_kind]);
         }
-        let is_due = failure.is_none();
+        let (is_due, node) = (failure.is_none(), self.node.clone());
         next_state.attempts[kind] = Some(Attempt {
             selection: Selection::from(view),
-            template_text: self.find_longest_template(),
+            required_prompt: run_blocking(move || PublishedPrompt::find_longest(&node)).await,
             start_count: previous_attempt.map_or(0, |attempt| attempt.start_count) + 1,
             failure,
         });
         next_state.save(&*self.disk).await?;
         *state = next_state;
         Ok(is_due)
-    }
-
-    fn find_longest_template(&self) -> Option<Arc<str>> {
-        let statuses = self.node.get_status().published_templates.into_iter();
-        let name = statuses
-            .filter(|status| {
-                !status.is_staged
-                    && leaves_room_for_chat(status.token_count, self.node.model_info())
-            })
-            .max_by_key(|status| status.token_count)?
-            .name;
-        let mut templates = self.node.mesh()?.get_published_templates().into_iter();
-        templates.find(|template| template.name == name)?.text
     }
 
     fn list_notes(&self, state: &SwitchState, view: &RolloutView, phase: Phase) -> Vec<String> {
@@ -362,6 +353,13 @@ impl Driver {
     }
 }
 
+/// Other boxes notice a restart. With sharing off, a box therefore does not wait until it is idle,
+/// and this delay hides the time for which a running answer postpones the restart. It is exponential,
+/// so that no time of the restart proves such an answer.
+fn draw_secret_delay(idle_time: Duration) -> Duration {
+    (2 * idle_time).mul_f64(-(1.0 - rand::random::<f64>()).ln())
+}
+
 /// Whether the log has lost the entry that the box has switched to, and has only an earlier one.
 fn is_outdated(mesh: &Mesh, state: &SwitchState, view: &RolloutView) -> bool {
     state.selections[view.kind]
@@ -376,11 +374,7 @@ fn is_outdated(mesh: &Mesh, state: &SwitchState, view: &RolloutView) -> bool {
 
 /// Whether the resident has chosen every setting that `rollout` changes, so that the box tests none.
 fn is_overridden(rollout: &Rollout, resident_keys: &[&str]) -> bool {
-    let (settings, previous_settings) =
-        (&rollout.target.settings, &rollout.previous_target.settings);
-    let mut changed_keys = (settings.keys().chain(previous_settings.keys()))
-        .filter(|key| settings.get(*key) != previous_settings.get(*key))
-        .peekable();
+    let mut changed_keys = rollout.list_changed_keys().peekable();
     changed_keys.peek().is_some() && changed_keys.all(|key| resident_keys.contains(&key.as_str()))
 }
 

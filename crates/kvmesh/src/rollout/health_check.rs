@@ -5,13 +5,12 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use kvmesh_engine::{Message, Model, ModelInfo, Prompt, Role, generate_uncached};
+use kvmesh_engine::{Message, Model, Prompt, Role, generate_uncached};
 use kvmesh_llama::LoadError;
 use kvmesh_log::rollouts::FailureCause;
 use rustix::process::{Signal, set_parent_process_death_signal};
 
 use super::state::Failure;
-use crate::api::MIN_CHAT_TOKENS;
 use crate::config::Config;
 use crate::model::load_model;
 
@@ -35,25 +34,6 @@ pub fn load_and_answer(config: &Config) -> Result<Model, Failure> {
         },
     )?;
     Ok(model)
-}
-
-pub fn leaves_room_for_chat(template_tokens: usize, model: &ModelInfo) -> bool {
-    template_tokens + MIN_CHAT_TOKENS <= model.context_tokens
-}
-
-/// Fails if `model` would refuse the prompts that start with the published `text`.
-pub fn check_template(model: &Model, text: &str) -> Result<(), Failure> {
-    let problem = match model.tokenizer.encode_template(text) {
-        Ok(tokens) if leaves_room_for_chat(tokens.len(), &model.info) => return Ok(()),
-        Ok(tokens) => format!(
-            "it has {} tokens, and the context {}",
-            tokens.len(),
-            model.info.context_tokens
-        ),
-        Err(error) => error.to_string(),
-    };
-    let message = format!("the longest published template would be unusable: {problem}");
-    Err(Failure::new(FailureCause::UnusableTemplate, message))
 }
 
 pub fn classify_load_error(error: anyhow::Error) -> Failure {

@@ -4,6 +4,7 @@
 mod driver;
 pub mod health_check;
 mod model_files;
+mod published_prompt;
 pub mod settings;
 mod startup;
 mod state;

@@ -12,7 +12,7 @@ use kvmesh_log::rollouts::{FailureCause, RolloutKind};
 use kvmesh_platform::os::open_disk;
 use tokio::time::Instant;
 
-use super::health_check::{check_in_child, check_template, classify_load_error};
+use super::health_check::{check_in_child, classify_load_error};
 use super::model_files::{delete_other_models, verify_files};
 use super::state::{Attempt, Failure, SwitchState, Targets, apply_targets};
 use crate::config::Config;
@@ -74,7 +74,7 @@ impl Startup {
         let state = self.state.as_ref()?;
         let Attempt {
             selection,
-            template_text,
+            required_prompt,
             ..
         } = state.attempts[kind].as_ref()?;
         tracing::info!("trying the {name} rollout {}", selection.version);
@@ -97,8 +97,8 @@ impl Startup {
                 run_blocking(move || check_in_child(&program_path, &config)).await?;
             }
             let model = (self.load_verified_model(&config).await).map_err(classify_load_error)?;
-            if let Some(text) = template_text {
-                check_template(&model, text)?;
+            if let Some(prompt) = required_prompt {
+                prompt.check_model(&model)?;
             }
             Ok::<_, Failure>((model, config))
         };

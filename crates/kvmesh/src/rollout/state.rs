@@ -2,7 +2,6 @@
 
 use std::io;
 use std::ops::{Index, IndexMut};
-use std::sync::Arc;
 
 use kvmesh_core::identity::PublicKey;
 use kvmesh_log::EntryId;
@@ -13,6 +12,7 @@ use kvmesh_platform::{Disk, HeaderOrder, StateFile};
 use serde::{Deserialize, Serialize};
 
 use super::model_files::get_model_path;
+use super::published_prompt::PublishedPrompt;
 use super::settings::{SETTING_KEYS, apply_setting, read_settings};
 use crate::config::Config;
 
@@ -80,8 +80,7 @@ impl From<&RolloutView> for Selection {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Attempt {
     pub selection: Selection,
-    /// The longest published text that the box can use now. It must stay usable.
-    pub template_text: Option<Arc<str>>,
+    pub required_prompt: Option<PublishedPrompt>,
     /// Saved before each try, because a crash or a power cut leaves no other trace.
     pub start_count: u32,
     pub failure: Option<Failure>,

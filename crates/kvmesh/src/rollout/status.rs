@@ -50,7 +50,7 @@ impl Phase {
             Self::Failed(FailureCause::Timeout) => "the check timed out",
             Self::Failed(FailureCause::Interrupted) => "every attempt was interrupted",
             Self::Failed(FailureCause::UnusableTemplate) => {
-                "a published template would not fit the context"
+                "a template or client profile would not fit the context"
             }
             Self::Unknown => "off, restarting or not yet informed",
         }

@@ -1,6 +1,7 @@
 //! `kvmesh rollout`, with tiny real models.
 
 use std::collections::BTreeMap;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -184,6 +185,14 @@ fn box_that_has_missed_a_pause_does_not_switch() {
     std::fs::remove_file(state_path).unwrap();
     assert_eq!(building.run_rollout(&["pause"])["is_paused"], true);
     building.wait_for_state("paused");
+    let arguments = [
+        "rollout",
+        "config",
+        "model.thread_count=2",
+        "--yes",
+        &building.key_option,
+    ];
+    building.boxes[0].assert_failure(&arguments, "would also spread cache.budget_bytes");
 
     let others = Vec::from_iter((0..4).filter(|other| *other != index));
     for other in &others {
@@ -205,6 +214,64 @@ fn box_that_has_missed_a_pause_does_not_switch() {
     for test_box in &building.boxes {
         wait_for_report(test_box, "/cache_budget_bytes", 5_000_000);
     }
+}
+
+#[test]
+fn box_with_sharing_off_finishes_its_answer_before_it_switches() {
+    let building = Building::start(1, |_, config| {
+        config.mesh.sharing = false;
+        config.lab.stand_in.as_mut().unwrap().decode_time_s = Some(0.5);
+    });
+    let test_box = &building.boxes[0];
+    building.run_rollout(&["config", "http.queue_capacity=9", "--accept-members"]);
+    while count_log_lines(test_box, "trying the config") == 0 {
+        test_box.check_answer("rules", "question", false);
+    }
+}
+
+#[test]
+fn log_that_has_lost_the_latest_entry_does_not_undo_it() {
+    let mut building = Building::start(1, |_, _| {});
+    let records_path = building.boxes[0].config.data_directory.join("records");
+    let backup_path = building.boxes[0].directory.path().join("backup");
+    for (budget_bytes, source, destination) in [
+        (5_000_000, &records_path, &backup_path),
+        (6_000_000, &backup_path, &records_path),
+    ] {
+        let assignment = format!("{BUDGET_KEY}={budget_bytes}");
+        building.run_rollout(&["config", &assignment, "--accept-members"]);
+        wait_for_report(&building.boxes[0], "/cache_budget_bytes", budget_bytes);
+        building.boxes[0].stop_process(Signal::TERM);
+        copy_directory(source, destination);
+        start_with_log(&mut building.boxes[0]);
+    }
+    let report = &building.boxes[0].get_json("/status")["report"];
+    assert_eq!(report["cache_budget_bytes"], 6_000_000);
+    assert_eq!(report["rollouts"], json!([]));
+}
+
+#[test]
+fn damaged_model_is_downloaded_again_while_the_box_uses_its_own() {
+    let mut building = Building::start(3, |_, _| {});
+    building.run_rollout(&[
+        "model",
+        &building.write_model("tiny.gguf", TinyModel::new(1)),
+    ]);
+    let test_box = &mut building.boxes[2];
+    wait_for_report(test_box, "/model_name", "tiny");
+    test_box.stop_process(Signal::TERM);
+    let endpoint = std::fs::read(test_box.config.data_directory.join("endpoint.json")).unwrap();
+    let fingerprint = serde_json::from_slice::<Value>(&endpoint).unwrap()["fingerprint"].take();
+    for entry in std::fs::read_dir(test_box.config.data_directory.join("rollout")).unwrap() {
+        let file = std::fs::File::options()
+            .write(true)
+            .open(entry.unwrap().path());
+        file.unwrap().write_all_at(b"damage", 100_000).unwrap();
+    }
+    start_with_log(test_box);
+    assert_eq!(count_log_lines(test_box, "tiny.gguf is damaged"), 1);
+    wait_for_report(test_box, "/fingerprint", fingerprint);
+    assert_eq!(count_log_lines(test_box, "serving stand-in"), 1);
 }
 
 #[test]
@@ -247,6 +314,10 @@ fn bad_input_changes_nothing() {
         (&["config", "model.thread_count"], "KEY=VALUE"),
         (&["config", "model.thread_count=0"], "from 1 to 256"),
         (&["config", "cache.budget_bytes=1GB"], "not a valid number"),
+        (
+            &["config", "cache.budget_bytes=2"],
+            "would empty every cache",
+        ),
         (&["config", "model.state_format=f32"], "expected one of"),
         (
             &["config", "model.thread_count="],

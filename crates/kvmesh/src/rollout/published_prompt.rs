@@ -1,0 +1,85 @@
+//! The longest prompt that the operator's templates and client profiles lead to. A model or a
+//! context that refused it would pass every other check.
+
+use std::sync::Arc;
+
+use anyhow::{Context, ensure};
+use kvmesh_clients::ClientProfile;
+use kvmesh_engine::{Model, Tokenizer};
+use kvmesh_log::rollouts::FailureCause;
+use kvmesh_node::{Node, SamplePrompt};
+use serde::{Deserialize, Serialize};
+
+use super::state::Failure;
+use crate::api::MIN_CHAT_TOKENS;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PublishedPrompt {
+    description: String,
+    template_text: Arc<str>,
+    /// Adds the usual request of this client.
+    profile_text: Option<Arc<str>>,
+}
+
+impl PublishedPrompt {
+    /// Considers only the prompts that `node` accepts now. Blocks while it tokenizes them.
+    pub fn find_longest(node: &Node) -> Option<Self> {
+        let (mesh, mut prompts) = (node.mesh()?, Vec::new());
+        let profiles = node.get_client_profiles();
+        for template in mesh.get_published_templates() {
+            let Some(template_text) = template.text else {
+                continue;
+            };
+            let profiles = (profiles.iter())
+                .filter(|profile| profile.content.templates.contains(&template.name));
+            prompts.extend(profiles.map(|profile| Self {
+                description: format!(
+                    "the usual request of the client profile {:?}",
+                    profile.id.name
+                ),
+                template_text: template_text.clone(),
+                profile_text: Some(profile.content.encode().into()),
+            }));
+            prompts.push(Self {
+                description: format!("the template {:?}", template.name),
+                template_text,
+                profile_text: None,
+            });
+        }
+        let (tokenizer, context_tokens) = (&**node.tokenizer(), node.model_info().context_tokens);
+        let (_, prompt) = (prompts.into_iter())
+            .filter_map(|prompt| {
+                Some((prompt.count_tokens(tokenizer, context_tokens).ok()?, prompt))
+            })
+            .max_by_key(|(token_count, _)| *token_count)?;
+        Some(prompt)
+    }
+
+    pub fn check_model(&self, model: &Model) -> Result<(), Failure> {
+        (self.count_tokens(&*model.tokenizer, model.info.context_tokens))
+            .map(drop)
+            .with_context(|| format!("{} would be refused", self.description))
+            .map_err(|error| Failure::new(FailureCause::UnusableTemplate, error))
+    }
+
+    /// Fails unless the prompt leaves room for a chat in `context_tokens`.
+    fn count_tokens(
+        &self,
+        tokenizer: &dyn Tokenizer,
+        context_tokens: usize,
+    ) -> anyhow::Result<usize> {
+        let token_count = match &self.profile_text {
+            Some(text) => {
+                let profile = ClientProfile::decode(text)?;
+                let prefix = profile.prefixes.first().context("it has no prefix")?;
+                SamplePrompt::encode(tokenizer, &self.template_text, &profile, prefix)?.token_count
+            }
+            None => tokenizer.encode_template(&self.template_text)?.len(),
+        };
+        ensure!(
+            token_count + MIN_CHAT_TOKENS <= context_tokens,
+            "it has {token_count} tokens, and the context {context_tokens}"
+        );
+        Ok(token_count)
+    }
+}

@@ -1,0 +1,62 @@
+# Rollouts: waves, and the switch on a box
+
+## The problem
+
+A better model took about 100 hours of visits, and one setting 30. Mender and balena solve that with a server and the internet, and a building has neither.
+Boxes have no clock, lose power at any moment, hold one model in memory, and may run without a service manager. [The files' distribution](rollout-distribution.md) is a separate decision.
+
+## Decisions
+
+Unless a row has a measurement, its options were compared on paper.
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| What an entry says | A change; the whole target | The whole target, and the previous one. A box that was off skips any number of rollouts, and the register's rules make a replayed entry harmless |
+| Keys | One for both; one for the model and one for the settings | Two. With one, a setting waits a day behind a model, and never reaches a box that cannot load it |
+| Who starts a wave | The operator's command; a coordinator; each box | Each box. The laptop may be off, and a coordinator needs an election. All derive one order from the rollout's ID, and time their turns on their own monotonic clocks |
+| How outcomes travel | Polls of the first wave; a record from every box; records from the first wave and from failures | The last. A record reaches every member, so 600 successes would double the cost of the new fingerprints. Only the building view needs them, and it polls |
+| The verifiers | The command computes the templates' anchors; the origin reports them | The origin. An anchor depends on the fingerprint, which depends on a box's state format, and each zone has its own members. Verifiers are ranked among all members, so their signatures stay valid as others switch |
+| A wave's length | A constant; measured | Twice what a box of the first wave reports for loading and for computing the templates. No constant suits both a stand-in and a Pi |
+| Silence | Blocks the waves; counts as success | Neither. Half of the first wave suffices, and a timeout replaces that half. But if the reports so far are failures, no timeout applies |
+| Replacing the model | In the process; exit and rely on systemd; `exec` | `exec`. Every component holds the fingerprint and the tokenizer, and `exec` frees all memory and keeps the PID. The HTTP socket passes as standard input, so requests wait instead of being refused |
+| The health check | In the new process; in its child | A child, before the parent loads anything. A file with 513 layers aborts llama.cpp, and a box that was started by hand would stay down. It costs a second load: 2.2 of 4.5 s for granite on this machine |
+| A crash or power cut in the attempt | A failure; try again at the start; start the former model | The former model, and another attempt when idle, five in all. A building's power cut would otherwise pause the rollout. Only the environment of the `exec` requests an attempt, so a copy of the disk cannot |
+| A resident's choice | A list of locked keys; any key in the file | Any key in the file, so `config set` needs no further step. The package's file has `model.path`, so the model has a switch of its own |
+| Privacy settings | Allow the safer value; allow none | None. The rollback of `sharing = false` would turn sharing on. The box checks the list, not only the command |
+| A second `rollback` | Undoes the first, as for templates; repeats it | Repeats it. An unconfirmed command must be repeated, and would then restore the bad model |
+
+A box switches only while it is current, so one that has missed a pause or a rollback does nothing. Others see its restart, so with sharing off it does not wait until it is idle.
+
+## Measurements
+
+`python3 -m bench audit rollout`: six processes on three busy cores, debug build, ext4 images, SmolLM2-135M and granite-4.0-350m, one request per box every 10 s, and all of the loopback's airtime.
+Five boxes each get a fault in one phase: download or wait, drain, check, load, and first requests. One run:
+
+| Move | Fault | Time until all six have it |
+| --- | --- | ---: |
+| To granite, with 246 MB to distribute | Power loss | 139 s |
+| Back | Kill | 36 s |
+| To granite, whose file the boxes have kept | Kill | 43 s |
+| Back | Power loss | 42 s |
+
+All 153 answers were those of the model that they stated. No request failed outside a fault, and the longest took 3.4 s. All 20 restarts had the expected model.
+
+Under systemd in a machine with 512 MB (`check_rollout` of `test-systemd.sh`), the kernel's out-of-memory killer ended the check, and the box kept answering. It then switched to another model with the same PID, and without a restart of the unit.
+
+## What failed
+
+- `rollout status` first called a rollout finished while the last box loaded its model, because that box answers no poll then. Silent boxes now have a state of their own.
+- The box that got the files from the operator had no download time to go by, so its timeout for the first wave was minutes while that wave needed 22. It now uses the estimate for the whole file.
+- A model that loads and answers can still refuse every real prompt, as with `model.context_tokens=256`. The check now includes the longest published template, and the usual request of each client profile.
+- With sharing off, a box first restarted at a fixed time, so that no packet depended on a request. That ended one of five long answers with a 503 (H232).
+  A second fixed time for the mesh's return would have kept the box off the mesh for 15 minutes. It now finishes its answers, after a secret exponential delay whose mean is four load times.
+  An answer that runs for t more seconds changes the likelihood of any restart time by at most e^(t / mean), once per rollout.
+- A second `rollout config` silently resumed a paused one, because an entry has all settings. It is now refused.
+
+## Limits
+
+- The spacing between boxes rests on an estimate of eight packets per member and record. It makes the switch of 600 boxes take four hours, against a day or more for the files.
+- The memory check is the start's estimate. A box that passes it, and later runs out of memory, restarts with the new model, and needs a rollback.
+- The check proves that a model answers, not that it answers well.
+- Failures pause only their own zone. Any member can publish a false one, which pauses a wave of up to four boxes; `resume --pause-percent` overrides that.
+- A box whose own model file is deleted cannot start once the rolled-out one is damaged.
