@@ -73,14 +73,14 @@ fn members_are_polled_only_while_someone_views() {
     assert!(runtime.block_on(responder).unwrap() >= 1);
 }
 
-/// The fields of a report, in their order on the wire. The box under test has no template.
+/// The fields of a report, in their order on the wire. The box under test has no template and no rollout.
 #[derive(Debug, serde::Deserialize)]
 struct WireReport {
     _identity: (String, String, Fingerprint),
     _uptime_s: u64,
     _settings: (bool, bool, u64),
     flash_free_bytes: Option<u64>,
-    _counts: [u64; 5],
+    _counts: [u64; 6],
     usage: Option<WireUsage>,
 }
 
