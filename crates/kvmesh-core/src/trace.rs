@@ -5,6 +5,7 @@ use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::digest::Digest;
 use crate::filter::BloomFilter;
 use crate::identity::NodeId;
 use crate::key::{BlockId, BlockKey};
@@ -64,6 +65,10 @@ pub enum Event {
     },
     /// The engine spent `duration_s` on work that no prompt waited for.
     BackgroundCompute { duration_s: f64 },
+    /// This box received a valid chunk of a rollout's file.
+    ChunkReceived { source: NodeId },
+    /// The file of a rollout is verified and durable. Repeated after a start and after a repair.
+    FileCompleted { hash: Digest },
     /// The transport began to drop messages to or from `peer`. A ping has no `service_code`.
     PeerThrottled {
         peer: NodeId,

@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::links::{Routing, TrafficCounters, create_link_config};
 use crate::policy::LabPolicy;
-use crate::workload::{LinkFault, ProfilePublication, Publication, Scenario};
+use crate::workload::{LinkFault, ProfilePublication, Publication, RolloutEvent, Scenario};
 
 /// Requests that may wait at a node. Arrivals are open-loop, so the lab must not be refused.
 pub const QUEUE_CAPACITY: usize = 256;
@@ -314,6 +314,11 @@ pub trait Cluster {
     /// Like [`Self::publish_template`].
     async fn publish_client_profile(&self, _publication: &ProfilePublication) -> Result<()> {
         anyhow::bail!("this cluster cannot publish client profiles")
+    }
+
+    /// Resolves once a rollout of the file is confirmed, and the event's node has the file.
+    async fn start_rollout(&self, _event: &RolloutEvent) -> Result<()> {
+        anyhow::bail!("only the simulator distributes a file that is not a model")
     }
 
     /// Whether prompts select confirmed templates as their model. Otherwise they send the text. The

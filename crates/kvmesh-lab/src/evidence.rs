@@ -16,7 +16,7 @@ use serde::Serialize;
 use crate::cluster::{ChatRequest, ModelVariant, StatedTemplate};
 use crate::links::{MessageTypes, TrafficCounters};
 use crate::real_model::RealModel;
-use crate::workload::{Fault, Publication};
+use crate::workload::{Fault, Publication, RolloutEvent};
 
 #[derive(Clone, Debug, Default)]
 pub struct Evidence {
@@ -43,6 +43,8 @@ pub struct Evidence {
     pub profile_versions: BTreeMap<String, Vec<Arc<ClientProfile>>>,
     /// Each with the time at which it began.
     pub faults: Vec<Timed<Fault>>,
+    /// Each with the time at which it began.
+    pub rollouts: Vec<Timed<RolloutEvent>>,
     /// The revoked nodes, each with the time of signing.
     pub revocations: Vec<Timed<usize>>,
     /// By node index, in order of time, history included.
@@ -86,6 +88,7 @@ impl Evidence {
             shift_items(trace, offset_s);
         }
         shift_items(&mut self.publications, offset_s);
+        shift_items(&mut self.rollouts, offset_s);
         shift_items(&mut self.faults, offset_s);
         shift_items(&mut self.control_intervals, offset_s);
         shift_items(&mut self.corrupted_files, offset_s);

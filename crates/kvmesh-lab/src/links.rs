@@ -69,6 +69,8 @@ pub struct NodeTraffic {
     pub sent_bytes: u64,
     /// The time in which control frames occupied the medium around the node.
     pub control_airtime_s: f64,
+    /// The same for blocks and for the chunks of rollouts.
+    pub transfer_airtime_s: f64,
 }
 
 pub fn create_link_config(scenario: &Scenario) -> LinkConfig {
@@ -111,6 +113,7 @@ pub(crate) fn convert_counters(counters: &Counters) -> TrafficCounters {
     let nodes = counters.nodes.iter().map(|node| NodeTraffic {
         sent_bytes: node.sent.iter().map(|volume| volume.bytes).sum(),
         control_airtime_s: node.airtime_around[CONTROL_CLASS].as_secs_f64(),
+        transfer_airtime_s: node.airtime_around[BLOCK_CLASS].as_secs_f64(),
     });
     let mut message_types = MessageTypes::new();
     for (label, classes) in (0..=u8::MAX).zip(&counters.labels) {

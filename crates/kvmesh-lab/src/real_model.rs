@@ -70,6 +70,7 @@ impl RealModel {
                 EventKind::PublishClient(_) => {
                     anyhow::bail!("`publish_client` needs the stand-in engine")
                 }
+                EventKind::Rollout(_) => {}
                 EventKind::Prompt(prompt) => {
                     ensure!(
                         prompt.client.is_none(),

@@ -17,7 +17,7 @@ use crate::checker::{CaseCounts, WorstDelays};
 use crate::files::{create_directory, read_text_file};
 use crate::fuzz::{
     Case, FaultCounts, FuzzOutcome, count_faults, generate_case, generate_collusion_case,
-    generate_estate_case, run_case,
+    generate_estate_case, generate_rollout_case, run_case,
 };
 use crate::links::Routing;
 
@@ -40,6 +40,9 @@ pub struct FuzzOptions {
     /// Makes each seed an estate of two to four small zones
     #[arg(long = "estate", conflicts_with_all = ["case_paths", "has_collusion"])]
     is_estate: bool,
+    /// Spreads a rollout's file in each seed, and makes every third an estate
+    #[arg(long = "rollout", conflicts_with_all = ["case_paths", "has_collusion", "is_estate"])]
+    has_rollout: bool,
     /// The number of seeds to run at once
     #[arg(long = "jobs", value_name = "COUNT", default_value = "1")]
     job_count: NonZero<usize>,
@@ -75,6 +78,8 @@ pub fn fuzz_seeds(options: FuzzOptions) -> Result<ExitCode> {
     }
     let generate_content = if options.has_collusion {
         generate_collusion_case
+    } else if options.has_rollout {
+        generate_rollout_case
     } else if options.is_estate {
         generate_estate_case
     } else {

@@ -67,6 +67,8 @@ pub enum Action {
     FalsifyState { node: usize, first_position: usize },
     /// The node replaces the state in its shared block files, and signs them with its own key.
     ForgeBlocks { node: usize },
+    /// Flips a byte in each file of a rollout, or truncates it, at `offset_share` of its length.
+    DamageFiles { node: usize, offset_share: f64, truncates: bool },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,6 +91,7 @@ impl Action {
             | Self::Edit { node, .. }
             | Self::FalsifyState { node, .. }
             | Self::ForgeBlocks { node }
+            | Self::DamageFiles { node, .. }
             | Self::CloseInvitation { node } => vec![node],
             Self::Revoke { node, revoked_node } => vec![node, revoked_node],
             Self::DeliveryFaults { .. } | Self::OneWay { .. } | Self::ProbeRevoked => Vec::new(),

@@ -13,7 +13,7 @@ use futures::future::join_all;
 use kvmesh_core::trace::Event;
 use kvmesh_platform::Disk;
 use kvmesh_sim::{DeliveryFaults, DiskFaults};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Findings;
 use super::case::{Action, Case, Edit, Injection};
@@ -23,6 +23,7 @@ use super::dishonesty::{WrongPositions, forge_block_files};
 use super::final_state::check_final_state;
 use super::revocation::Revocation;
 use super::revoked_contact::ContactChecker;
+use super::rollouts::{check_files, damage_files};
 use super::serving::{PROBE_PERIOD_S, Probe, probe_holders};
 use super::signature_delay::{UsedBlock, list_used_blocks};
 use crate::checker::Timeline;
@@ -30,10 +31,12 @@ use crate::cluster::{Answer, ChatRequest, Cluster, ClusterSettings, ModelVariant
 use crate::evidence::{Evidence, PromptEvidence, Timed};
 use crate::links::TrafficCounters;
 use crate::simulation::SimulatedCluster;
-use crate::workload::{LinkFault, Publication};
+use crate::workload::{LinkFault, Publication, RolloutEvent};
 
 const REVOCATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
-const RESTORED_PREFIXES: [&str; 4] = ["blocks/", "records/", "state/", "templates/"];
+const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(120);
+const ROLLOUT_RETRY_DELAY: Duration = Duration::from_secs(5);
+const RESTORED_PREFIXES: [&str; 5] = ["blocks/", "records/", "rollout/", "state/", "templates/"];
 /// Timers round up to 1 ms.
 const TIMER_TOLERANCE_S: f64 = 0.0015;
 
@@ -186,6 +189,7 @@ impl<'a> FaultyCluster<'a> {
                 &network.get_disk(node),
                 &self.settings.derive_node_key(node),
             ),
+            Action::DamageFiles { node, offset_share, truncates } => damage_files(&network.get_disk(node), offset_share, truncates),
             Action::ProbeRevoked => {
                 if let Some(revocation) = self.revocation.get() {
                     revocation.probe_members(&self.inner, &self.findings).await;
@@ -363,6 +367,15 @@ impl Cluster for FaultyCluster<'_> {
         Ok(())
     }
 
+    /// Like an operator, it repeats the command until it succeeds.
+    async fn start_rollout(&self, event: &RolloutEvent) -> Result<()> {
+        let start_rollout = || timeout(ROLLOUT_TIMEOUT, self.inner.start_rollout(event));
+        while self.get_time_s() < self.settings.scenario.duration_s && !matches!(start_rollout().await, Ok(Ok(()))) {
+            sleep(ROLLOUT_RETRY_DELAY).await;
+        }
+        Ok(())
+    }
+
     fn selects_templates(&self) -> bool {
         false
     }
@@ -423,5 +436,6 @@ impl Cluster for FaultyCluster<'_> {
         self.currency_checker
             .check_requests(&self.change_log, &self.findings);
         check_final_state(&self.inner, revoked_node, &self.change_log, &self.findings);
+        check_files(self.case, &self.inner, revoked_node, &self.findings);
     }
 }

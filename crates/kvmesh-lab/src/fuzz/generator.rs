@@ -15,6 +15,8 @@ const TEMPLATE_NAMES: [&str; 2] = ["house", "kitchen"];
 const FAULT_PERIOD_S: f64 = 400.0;
 /// After all faults have ended.
 const RECOVERY_PERIOD_S: f64 = 200.0;
+/// After the faults of disks have ended too. It covers a search's backoff and a whole transfer.
+const ROLLOUT_RECOVERY_PERIOD_S: f64 = 3600.0;
 /// Longer than the checker allows for a `wipe` to take effect.
 const RESTORE_DELAY_S: f64 = 6.0;
 /// Selects the dishonest node's random stream, so that a seed's other events do not depend on it.
@@ -25,30 +27,49 @@ const FAILING_HOLDER_COUNT: usize = 6;
 /// Returns a case in which all faults but those of disks and deliveries have ended before the end.
 /// One node is dishonest.
 pub fn generate_case(seed: u64, node_count: Option<usize>) -> String {
-    generate_case_with(seed, node_count, None, false)
+    generate_case_with(seed, node_count, None, Variant::Plain)
 }
 
 /// Like [`generate_case`], but a node that is to be revoked colludes with another dishonest node.
 pub fn generate_collusion_case(seed: u64, node_count: Option<usize>) -> String {
-    generate_case_with(seed, node_count, None, true)
+    generate_case_with(seed, node_count, None, Variant::Collusion)
 }
 
 /// Like [`generate_case`], for an estate of two to four zones. Faults also strike whole zones and
 /// their gateways. `node_count` is rounded down to equal zones of at least five nodes.
 pub fn generate_estate_case(seed: u64, node_count: Option<usize>) -> String {
+    generate_estate_case_with(seed, node_count, Variant::Plain)
+}
+
+/// Like [`generate_case`], or [`generate_estate_case`] for every third seed, while a file spreads.
+pub fn generate_rollout_case(seed: u64, node_count: Option<usize>) -> String {
+    match seed % 3 {
+        2 => generate_estate_case_with(seed, node_count, Variant::Rollout),
+        _ => generate_case_with(seed, node_count, None, Variant::Rollout),
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Variant {
+    Plain,
+    Collusion,
+    Rollout,
+}
+
+fn generate_estate_case_with(seed: u64, node_count: Option<usize>, variant: Variant) -> String {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(!seed);
     let zone_count = rng.random_range(2..=4);
     let zone_size = node_count.map_or(rng.random_range(5..=10), |count| {
         (count / zone_count).max(5)
     });
-    generate_case_with(seed, Some(zone_count * zone_size), Some(zone_size), false)
+    generate_case_with(seed, Some(zone_count * zone_size), Some(zone_size), variant)
 }
 
 fn generate_case_with(
     seed: u64,
     node_count: Option<usize>,
     zone_size: Option<usize>,
-    has_collusion: bool,
+    variant: Variant,
 ) -> String {
     let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
     let max_node_count = *[6, 12, 48].choose(&mut rng).expect("not empty");
@@ -81,12 +102,15 @@ fn generate_case_with(
     generator.add_texts();
     generator.add_initial_state();
     generator.add_fault_period();
-    let end_s = generator.add_recovery_period();
+    let mut end_s = generator.add_recovery_period();
     generator.add_failing_holders(end_s);
     generator.rng = Xoshiro256PlusPlus::seed_from_u64(seed ^ DISHONESTY_STREAM);
-    match generator.roles.revoked_node.filter(|_| has_collusion) {
+    match generator.roles.revoked_node.filter(|_| variant == Variant::Collusion) {
         Some(revoked_node) => generator.add_collusion(revoked_node),
         None => generator.add_dishonest_node(),
+    }
+    if variant == Variant::Rollout {
+        end_s = generator.add_rollout(end_s);
     }
     scenario["duration_s"] = end_s.into();
     generator.writer.finish(scenario)
@@ -233,6 +257,46 @@ impl Generator {
         self.writer
             .add_injection(end_s - 70.0, Action::ProbeRevoked);
         end_s
+    }
+
+    /// Adds a rollout to the fault period, and damages its copies. Returns the new time of the end.
+    fn add_rollout(&mut self, end_s: f64) -> f64 {
+        let mut nodes = self.list_all_nodes();
+        nodes.retain(|node| Some(*node) != self.roles.revoked_node);
+        // The operator can repeat the command only through a node that keeps its records and files.
+        let roles = &self.roles;
+        let is_intact = |node: &&usize| !roles.old_disk_nodes.contains(node) && !roles.late_nodes.contains(node);
+        let origin = *nodes.iter().rfind(is_intact).unwrap_or(&nodes[0]);
+        nodes.retain(|node| *node != origin);
+        let record = json!({
+            "node": origin,
+            "size_mb": self.rng.random_range(0.0..2.0),
+            "airtime_percent": ([10, 10, 50].choose(&mut self.rng)),
+        });
+        // No fault but the kill of the late nodes comes this early.
+        self.writer.add_event(0.0, "rollout", record);
+        let damaged_nodes = Vec::from_iter(nodes.sample(&mut self.rng, 3).copied());
+        for &node in &damaged_nodes {
+            self.time_s = self.rng.random_range(0.0..end_s);
+            let (offset_share, truncates) = self.rng.random();
+            self.inject(Action::DamageFiles { node, offset_share, truncates });
+        }
+        self.time_s = end_s;
+        for node in self.list_all_nodes() {
+            self.inject(Action::DiskFaults {
+                node,
+                latency_ms: 1,
+                read_error_share: 0.0,
+                write_error_share: 0.0,
+                capacity_bytes: None,
+            });
+        }
+        // Without a request, a running node finds the damage only in its daily verification.
+        self.time_s += RECOVERY_PERIOD_S;
+        self.add_fault("power_off", damaged_nodes.clone());
+        self.time_s += 1.0;
+        self.add_fault("start", damaged_nodes);
+        end_s + ROLLOUT_RECOVERY_PERIOD_S
     }
 
     /// Makes a node look up a text that more holders advertise than it may contact, and that none

@@ -18,6 +18,7 @@ mod generator;
 mod prompt_delay;
 mod revocation;
 mod revoked_contact;
+mod rollouts;
 mod serving;
 mod signature_delay;
 
@@ -33,7 +34,7 @@ pub use case::Case;
 pub(crate) use case::{Action, CaseWriter, Edit};
 pub(crate) use cluster::FaultyCluster;
 pub use fault_counts::{FaultCounts, count_faults};
-pub use generator::{generate_case, generate_collusion_case, generate_estate_case};
+pub use generator::{generate_case, generate_collusion_case, generate_estate_case, generate_rollout_case};
 
 use crate::checker::{CaseCounts, PromptDelay, WorstDelays, check_promises_with_restarts};
 use crate::cluster::ClusterSettings;

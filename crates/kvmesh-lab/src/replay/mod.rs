@@ -224,6 +224,7 @@ impl<'a> Phase<'a> {
                 EventKind::PublishClient(publication) => {
                     self.start_profile_publication(publication)
                 }
+                EventKind::Rollout(rollout) => self.start_rollout(rollout),
                 EventKind::Prompt(prompt) => self.start_prompt(event, prompt),
                 EventKind::Fault(fault) => self.start_fault(event.line, fault),
             };

@@ -5,6 +5,7 @@ mod control_traffic;
 mod html;
 mod load;
 mod prompts;
+mod rollout;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -28,6 +29,7 @@ use load::{HistoryShares, MeshRates, NodeLoad, compute_history_shares, compute_n
 use prompts::{
     Percentiles, PromptTotals, format_prompt, iterate_measured_prompts, sum_prompts_by_tag,
 };
+use rollout::RolloutTotals;
 
 /// The files that only a finished run has.
 pub const RESULT_FILE_NAMES: [&str; 3] = ["prompts.jsonl", "report.json", "report.html"];
@@ -61,6 +63,9 @@ pub struct Report {
     pub prompts: BTreeMap<String, PromptTotals>,
     pub mesh: MeshTraffic,
     pub history: HistoryShares,
+    /// Of the last `rollout` event.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub rollout: Option<RolloutTotals>,
     /// 0 in a simulation, whose nodes are not processes.
     pub node_peak_rss_mb: f64,
     /// How far the emulator was behind real time.
@@ -126,6 +131,7 @@ impl Report {
                 control: ControlTraffic::new(evidence, first, last),
             },
             history,
+            rollout: RolloutTotals::new(evidence),
             node_peak_rss_mb: 0.0,
             emulator_lag: None,
             nodes: compute_node_loads(evidence, &first.value, &last.value),
@@ -180,6 +186,7 @@ impl Report {
             100.0 * self.mesh.control.busiest_domain_control_share,
             100.0 * self.mesh.control.max_five_minute_control_share,
         ));
+        lines.extend(self.rollout.as_ref().map(RolloutTotals::format_summary));
         let qualifier = if self.violations_are_expected {
             " (expected with this policy)"
         } else {

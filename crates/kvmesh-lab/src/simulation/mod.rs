@@ -7,6 +7,7 @@
 mod client;
 mod mesh_cache;
 mod progress;
+mod rollouts;
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -33,7 +34,7 @@ use crate::cluster::{
 use crate::links::{
     TrafficCounters, convert_counters, convert_fault, create_link_config, get_packet_class,
 };
-use crate::workload::{LinkFault, ProfilePublication, Publication};
+use crate::workload::{LinkFault, ProfilePublication, Publication, RolloutEvent};
 use client::{run_task, send_chat_request};
 
 /// Boxes are installed one after another.
@@ -337,6 +338,10 @@ impl Cluster for SimulatedCluster {
         .await
     }
 
+    async fn start_rollout(&self, event: &RolloutEvent) -> Result<()> {
+        rollouts::start_rollout(self, event).await
+    }
+
     async fn stop_node(&self, node: usize, is_power_off: bool) -> Result<()> {
         let stopped_node = self.nodes.borrow_mut()[node].take();
         let stop = move |network: SimNetwork| async move {
@@ -391,6 +396,7 @@ impl Cluster for SimulatedCluster {
             baseline.configure_node(&mut config, &platform);
             let running_node = Node::start(&platform, config, model, Some(mesh)).await;
             baseline.start(&running_node, &platform);
+            platform.spawn(rollouts::follow_rollouts(running_node.clone()));
             Ok(running_node)
         };
         let start_process = move |network: SimNetwork| {

@@ -2,6 +2,7 @@
 
 mod clients;
 mod parser;
+mod rollout;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 pub use clients::ProfilePublication;
 pub use kvmesh_sim::Topology;
 pub use parser::parse_workload;
+pub use rollout::RolloutEvent;
 pub use text::generate_text;
 pub(crate) use text::{WORD_LETTERS, replace_words};
 
@@ -77,6 +79,7 @@ pub struct WorkloadEvent {
 pub enum EventKind {
     Publish(Publication),
     PublishClient(ProfilePublication),
+    Rollout(RolloutEvent),
     Prompt(PromptEvent),
     Fault(Fault),
 }

@@ -11,11 +11,13 @@ use serde::Deserialize;
 use super::clients::{ClientRecord, ProfileRecord};
 use super::text::{TOKEN_BYTES, generate_text};
 use super::{
-    EventKind, Fault, FaultAction, LinkFault, PromptEvent, Publication, Scenario, Topology,
+    EventKind, Fault, FaultAction, LinkFault, PromptEvent, Publication, RolloutEvent, Scenario, Topology,
     Workload, WorkloadEvent,
 };
 
 const MAX_NODE_COUNT: usize = 10_000;
+/// The lab keeps a rollout's file in memory.
+const MAX_FILE_MB: f64 = 4000.0;
 /// One year, in either direction.
 const MAX_TIME_S: f64 = 365.0 * 86_400.0;
 
@@ -26,6 +28,7 @@ enum Record {
     Text(TextRecord),
     Publish(PublishRecord),
     PublishClient(ProfileRecord),
+    Rollout(RolloutEvent),
     Prompt(PromptRecord),
     Fault(FaultRecord),
 }
@@ -147,6 +150,12 @@ impl Parser {
                     at_s,
                     EventKind::PublishClient(record.resolve_texts(|id| self.get_text(id))?),
                 )
+            }
+            Record::Rollout(record) => {
+                self.check_publisher(record.node)?;
+                check_range("size_mb", record.size_mb, 0.0, MAX_FILE_MB)?;
+                check_range("airtime_percent", record.airtime_percent.unwrap_or(1), 1, 100)?;
+                (record.at_s, EventKind::Rollout(record))
             }
             Record::Prompt(record) => (record.at_s, self.resolve_prompt(line, record)?),
             Record::Fault(record) => (record.at_s, self.resolve_fault(record)?),

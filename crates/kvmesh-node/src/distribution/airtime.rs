@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kvmesh_net::neighbors::NeighborConfig;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::chunk::CHUNK_BYTES;
 use crate::demand::pacing::count_members_in_range;
@@ -18,6 +18,8 @@ const DOWNLOADS_PER_RADIO_IN_RANGE: f64 = 1.35;
 const MAX_UNCHARGED_SLOWDOWN: f64 = 4.0;
 /// Bounds the wait for block transfers, so that a busy holder still passes a file on.
 pub const MAX_YIELD_TIME: Duration = Duration::from_secs(30);
+/// Also bridges the gap between two transfers of one prompt.
+const YIELD_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the interval at a share near 0.
 const MAX_CHUNK_INTERVAL: Duration = Duration::from_secs(86_400);
 
@@ -85,8 +87,10 @@ impl AirtimeBudget {
 
     /// Waits while this box fetches or uploads blocks, for which a prompt may be waiting.
     pub async fn yield_to_prompts(&self) {
-        let mut transfer_count = self.env.block_transfer_count.subscribe();
-        _ = timeout(MAX_YIELD_TIME, transfer_count.wait_for(|count| *count == 0)).await;
+        let deadline = Instant::now() + MAX_YIELD_TIME;
+        while *self.env.block_transfer_count.borrow() > 0 && Instant::now() < deadline {
+            sleep(YIELD_POLL_INTERVAL).await;
+        }
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use kvmesh_core::codec::decode;
 use kvmesh_core::identity::NodeId;
+use kvmesh_core::trace::Event;
 use kvmesh_net::transport::{Priority, Stream};
 use kvmesh_platform::timing::add_jitter;
 use rand::rngs::StdRng;
@@ -68,8 +69,7 @@ async fn run_until<F: Future>(interruption: impl Future, future: F) -> Option<F:
 
 /// Resolves once the file is no longer required, or its prefix has another length than `chunk_count`.
 async fn wait_for_change(transfer: &Transfer, chunk_count: u64) {
-    let mut counts = transfer.chunk_count.subscribe();
-    let change = async { _ = counts.wait_for(|count| *count != chunk_count).await };
+    let change = transfer.wait_for_chunk_count(|count| count != chunk_count);
     run_until(transfer.removal.cancelled(), change).await;
 }
 
@@ -121,7 +121,9 @@ impl Downloader {
         drop(guard);
         match result {
             Ok(true) if transfer.get_chunk_count() == count_chunks(&transfer.id) => {
-                distributor.set_state(transfer, FileState::Complete);
+                if distributor.set_state(transfer, FileState::Complete) {
+ distributor.env.record_event(Event::FileCompleted { hash: transfer.id.hash });
+}
                 return true;
             }
             Ok(true) => {}
@@ -198,6 +200,7 @@ impl Downloader {
             self.source = None;
             return None;
         };
+        self.distributor.env.record_event(Event::ChunkReceived { source });
         self.failed_peers.clear();
         (self.source, self.failed_search_count) = (Some(source), 0);
         self.source_chunk_count += 1;

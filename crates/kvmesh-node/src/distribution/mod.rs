@@ -76,7 +76,9 @@ pub enum AddError {
 struct Transfer {
     id: FileId,
     /// The length of the verified prefix.
-    chunk_count: watch::Sender<u64>,
+    chunk_count: Mutex<u64>,
+    /// A channel would wake its receivers in random order, which no simulation could repeat.
+    chunk_count_change: Notify,
     airtime_share: watch::Sender<f64>,
     state: Mutex<FileState>,
     /// When a chunk last came from [`Files::add_chunk`].
@@ -90,16 +92,29 @@ struct Transfer {
 
 impl Transfer {
     fn get_chunk_count(&self) -> u64 {
-        *self.chunk_count.borrow()
+        *self.chunk_count.lock()
+    }
+
+    fn set_chunk_count(&self, chunk_count: u64) {
+        *self.chunk_count.lock() = chunk_count;
+        self.chunk_count_change.notify_waiters();
     }
 
     /// Extends the verified prefix, if chunk `index` is the next.
     fn record_chunk(&self, index: u64) {
-        self.chunk_count.send_if_modified(|count| {
-            let is_next = *count == index;
-            *count += u64::from(is_next);
-            is_next
-        });
+        if index == self.get_chunk_count() {
+            self.set_chunk_count(index + 1);
+        }
+    }
+
+    async fn wait_for_chunk_count(&self, is_expected: impl Fn(u64) -> bool) {
+        loop {
+            let change = self.chunk_count_change.notified();
+            if is_expected(self.get_chunk_count()) {
+                return;
+            }
+            change.await;
+        }
     }
 }
 
@@ -147,7 +162,8 @@ impl Files {
             let transfer = transfers.entry(id.hash).or_insert_with(|| {
                 let transfer = Arc::new(Transfer {
                     id,
-                    chunk_count: Default::default(),
+                    chunk_count: Mutex::default(),
+chunk_count_change: Notify::new(),
                     airtime_share: Default::default(),
                     state: Mutex::new(FileState::Verifying),
                     addition_time: Mutex::default(),
@@ -282,7 +298,7 @@ impl Distributor {
     fn truncate_prefix(&self, transfer: &Transfer, chunk_count: u64) {
         if chunk_count < transfer.get_chunk_count() {
             self.set_state(transfer, FileState::Verifying);
-            transfer.chunk_count.send_replace(chunk_count);
+            transfer.set_chunk_count(chunk_count);
         }
     }
 

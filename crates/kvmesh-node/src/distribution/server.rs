@@ -121,8 +121,7 @@ impl Server {
         member_lock: &Mutex<()>,
     ) -> Option<()> {
         let mut preparation = pin!(async {
-            let mut counts = transfer.chunk_count.subscribe();
-            counts.wait_for(|count| *count > index).await.ok()?;
+            transfer.wait_for_chunk_count(|count| count > index).await;
             self.distributor.budget.yield_to_prompts().await;
             let guards = (member_lock.lock().await, self.upload_slots.acquire().await);
             Some((
