@@ -354,7 +354,9 @@ impl SimDisk {
         let reverted =
             (state.durable_entries.iter()).filter_map(|(path, file)| Some((path, file.as_ref()?)));
         (unchanged.chain(reverted))
-            .filter(|(path, file)| path.starts_with(prefix) && file.is_synced && file.unsynced_ranges.is_empty())
+            .filter(|(path, file)| {
+                path.starts_with(prefix) && file.is_synced && file.unsynced_ranges.is_empty()
+            })
             .map(|(_, file)| file.join_parts())
             .collect()
     }

@@ -68,7 +68,11 @@ pub enum Action {
     /// The node replaces the state in its shared block files, and signs them with its own key.
     ForgeBlocks { node: usize },
     /// Flips a byte in each file of a rollout, or truncates it, at `offset_share` of its length.
-    DamageFiles { node: usize, offset_share: f64, truncates: bool },
+    DamageFiles {
+        node: usize,
+        offset_share: f64,
+        truncates: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

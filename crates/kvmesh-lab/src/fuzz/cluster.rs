@@ -189,7 +189,11 @@ impl<'a> FaultyCluster<'a> {
                 &network.get_disk(node),
                 &self.settings.derive_node_key(node),
             ),
-            Action::DamageFiles { node, offset_share, truncates } => damage_files(&network.get_disk(node), offset_share, truncates),
+            Action::DamageFiles {
+                node,
+                offset_share,
+                truncates,
+            } => damage_files(&network.get_disk(node), offset_share, truncates),
             Action::ProbeRevoked => {
                 if let Some(revocation) = self.revocation.get() {
                     revocation.probe_members(&self.inner, &self.findings).await;
@@ -370,7 +374,9 @@ impl Cluster for FaultyCluster<'_> {
     /// Like an operator, it repeats the command until it succeeds.
     async fn start_rollout(&self, event: &RolloutEvent) -> Result<()> {
         let start_rollout = || timeout(ROLLOUT_TIMEOUT, self.inner.start_rollout(event));
-        while self.get_time_s() < self.settings.scenario.duration_s && !matches!(start_rollout().await, Ok(Ok(()))) {
+        while self.get_time_s() < self.settings.scenario.duration_s
+            && !matches!(start_rollout().await, Ok(Ok(())))
+        {
             sleep(ROLLOUT_RETRY_DELAY).await;
         }
         Ok(())

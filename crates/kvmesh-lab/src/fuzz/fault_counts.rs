@@ -114,6 +114,7 @@ fn classify_injection(action: &Action) -> Vec<&'static str> {
         Action::Revoke { .. } => vec![("revocation", true)],
         Action::FalsifyState { .. } => vec![("dishonest_engine", true)],
         Action::ForgeBlocks { .. } => vec![("forged_blocks", true)],
+        Action::DamageFiles { .. } => vec![("damaged_files", true)],
         _ => Vec::new(),
     };
     (conditions.into_iter())

@@ -105,7 +105,11 @@ fn generate_case_with(
     let mut end_s = generator.add_recovery_period();
     generator.add_failing_holders(end_s);
     generator.rng = Xoshiro256PlusPlus::seed_from_u64(seed ^ DISHONESTY_STREAM);
-    match generator.roles.revoked_node.filter(|_| variant == Variant::Collusion) {
+    match generator
+        .roles
+        .revoked_node
+        .filter(|_| variant == Variant::Collusion)
+    {
         Some(revoked_node) => generator.add_collusion(revoked_node),
         None => generator.add_dishonest_node(),
     }
@@ -265,7 +269,9 @@ impl Generator {
         nodes.retain(|node| Some(*node) != self.roles.revoked_node);
         // The operator can repeat the command only through a node that keeps its records and files.
         let roles = &self.roles;
-        let is_intact = |node: &&usize| !roles.old_disk_nodes.contains(node) && !roles.late_nodes.contains(node);
+        let is_intact = |node: &&usize| {
+            !roles.old_disk_nodes.contains(node) && !roles.late_nodes.contains(node)
+        };
         let origin = *nodes.iter().rfind(is_intact).unwrap_or(&nodes[0]);
         nodes.retain(|node| *node != origin);
         let record = json!({
@@ -279,7 +285,11 @@ impl Generator {
         for &node in &damaged_nodes {
             self.time_s = self.rng.random_range(0.0..end_s);
             let (offset_share, truncates) = self.rng.random();
-            self.inject(Action::DamageFiles { node, offset_share, truncates });
+            self.inject(Action::DamageFiles {
+                node,
+                offset_share,
+                truncates,
+            });
         }
         self.time_s = end_s;
         for node in self.list_all_nodes() {

@@ -34,7 +34,9 @@ pub use case::Case;
 pub(crate) use case::{Action, CaseWriter, Edit};
 pub(crate) use cluster::FaultyCluster;
 pub use fault_counts::{FaultCounts, count_faults};
-pub use generator::{generate_case, generate_collusion_case, generate_estate_case, generate_rollout_case};
+pub use generator::{
+    generate_case, generate_collusion_case, generate_estate_case, generate_rollout_case,
+};
 
 use crate::checker::{CaseCounts, PromptDelay, WorstDelays, check_promises_with_restarts};
 use crate::cluster::ClusterSettings;

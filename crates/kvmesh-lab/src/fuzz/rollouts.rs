@@ -10,7 +10,10 @@ use crate::workload::EventKind;
 
 pub fn damage_files(disk: &SimDisk, offset_share: f64, truncates: bool) {
     for (path, content) in disk.copy_files(FILE_DIRECTORY) {
-        let (offset, mut content) = ((content.len() as f64 * offset_share) as usize, content.to_vec());
+        let (offset, mut content) = (
+            (content.len() as f64 * offset_share) as usize,
+            content.to_vec(),
+        );
         match content.get_mut(offset) {
             Some(byte) if !truncates => *byte = !*byte,
             _ => content.truncate(offset),
@@ -20,7 +23,12 @@ pub fn damage_files(disk: &SimDisk, offset_share: f64, truncates: bool) {
 }
 
 /// Each running member reports the last rollout's file as complete, and a power loss would keep it.
-pub fn check_files(case: &Case, cluster: &SimulatedCluster, revoked_node: Option<usize>, findings: &Findings) {
+pub fn check_files(
+    case: &Case,
+    cluster: &SimulatedCluster,
+    revoked_node: Option<usize>,
+    findings: &Findings,
+) {
     let last_rollout = (case.workload.events.iter().rev()).find_map(|event| match &event.kind {
         EventKind::Rollout(rollout) => Some(rollout),
         _ => None,
@@ -34,7 +42,8 @@ pub fn check_files(case: &Case, cluster: &SimulatedCluster, revoked_node: Option
             continue;
         };
         let status = node.files().get_status(&id);
-        let is_complete = (status.as_ref()).is_some_and(|status| status.state == FileState::Complete);
+        let is_complete =
+            (status.as_ref()).is_some_and(|status| status.state == FileState::Complete);
         findings.check("rollout_delivery", is_complete, || {
             format!("node {index} has the file status {status:?} at the end")
         });

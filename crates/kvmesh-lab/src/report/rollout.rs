@@ -25,7 +25,10 @@ pub struct RolloutTotals {
 
 impl RolloutTotals {
     pub(super) fn new(evidence: &Evidence) -> Option<Self> {
-        let Timed { time_s: start_s, value: event } = evidence.rollouts.last()?;
+        let Timed {
+            time_s: start_s,
+            value: event,
+        } = evidence.rollouts.last()?;
         let id = event.compute_file_id();
         let completion_times_s = Vec::from_iter(evidence.traces.iter().map(|trace| {
             let completion = Event::FileCompleted { hash: id.hash };
@@ -37,11 +40,19 @@ impl RolloutTotals {
                 *sent_copy_counts.entry(source).or_default() += 1.0 / count_chunks(&id) as f64;
             }
         }
-        let duration_s = completion_times_s.iter().flatten().copied().fold(0.0, f64::max);
+        let duration_s = completion_times_s
+            .iter()
+            .flatten()
+            .copied()
+            .fold(0.0, f64::max);
         let samples = &evidence.traffic_samples;
         let last_index = samples.len() - 1;
-        let first = &samples[samples.partition_point(|sample| sample.time_s <= *start_s).saturating_sub(1)];
-        let last = &samples[samples.partition_point(|sample| sample.time_s <= start_s + duration_s).min(last_index)];
+        let first = &samples[samples
+            .partition_point(|sample| sample.time_s <= *start_s)
+            .saturating_sub(1)];
+        let last = &samples[samples
+            .partition_point(|sample| sample.time_s <= start_s + duration_s)
+            .min(last_index)];
         let airtime_s = std::iter::zip(&first.value.nodes, &last.value.nodes)
             .map(|(first, last)| last.transfer_airtime_s - first.transfer_airtime_s)
             .fold(0.0, f64::max);

@@ -19,8 +19,11 @@ pub async fn follow_rollouts(node: Node) {
 
 fn require_files(node: &Node) {
     let log = node.mesh().expect("it is enrolled").log();
-    if let Some(rollout) = log.read(|register| Some(get_rollout(register, RolloutKind::Model)?.1.clone())) {
-        let share = (rollout.airtime_percent).map_or(DEFAULT_AIRTIME_SHARE, |percent| f64::from(percent) / 100.0);
+    if let Some(rollout) =
+        log.read(|register| Some(get_rollout(register, RolloutKind::Model)?.1.clone()))
+    {
+        let share = (rollout.airtime_percent)
+            .map_or(DEFAULT_AIRTIME_SHARE, |percent| f64::from(percent) / 100.0);
         let ids = rollout.target.list_file_ids().into_iter();
         (node.files()).set_required_files(ids.map(|id| (id, share)).collect());
     }
@@ -44,7 +47,13 @@ pub async fn start_rollout(cluster: &SimulatedCluster, event: &RolloutEvent) -> 
     };
     let run_command = async move {
         let register = operator.read_snapshot(&mesh).await?.register;
-        let entry = sign_rollout(operator.key_pair(), &register, RolloutKind::Model, rollout, 0)?;
+        let entry = sign_rollout(
+            operator.key_pair(),
+            &register,
+            RolloutKind::Model,
+            rollout,
+            0,
+        )?;
         let change = Change {
             entries: vec![entry],
             ..Change::default()

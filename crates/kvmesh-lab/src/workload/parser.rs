@@ -11,8 +11,8 @@ use serde::Deserialize;
 use super::clients::{ClientRecord, ProfileRecord};
 use super::text::{TOKEN_BYTES, generate_text};
 use super::{
-    EventKind, Fault, FaultAction, LinkFault, PromptEvent, Publication, RolloutEvent, Scenario, Topology,
-    Workload, WorkloadEvent,
+    EventKind, Fault, FaultAction, LinkFault, PromptEvent, Publication, RolloutEvent, Scenario,
+    Topology, Workload, WorkloadEvent,
 };
 
 const MAX_NODE_COUNT: usize = 10_000;
@@ -154,7 +154,12 @@ impl Parser {
             Record::Rollout(record) => {
                 self.check_publisher(record.node)?;
                 check_range("size_mb", record.size_mb, 0.0, MAX_FILE_MB)?;
-                check_range("airtime_percent", record.airtime_percent.unwrap_or(1), 1, 100)?;
+                check_range(
+                    "airtime_percent",
+                    record.airtime_percent.unwrap_or(1),
+                    1,
+                    100,
+                )?;
                 (record.at_s, EventKind::Rollout(record))
             }
             Record::Prompt(record) => (record.at_s, self.resolve_prompt(line, record)?),

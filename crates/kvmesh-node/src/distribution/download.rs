@@ -122,8 +122,10 @@ impl Downloader {
         match result {
             Ok(true) if transfer.get_chunk_count() == count_chunks(&transfer.id) => {
                 if distributor.set_state(transfer, FileState::Complete) {
- distributor.env.record_event(Event::FileCompleted { hash: transfer.id.hash });
-}
+                    distributor.env.record_event(Event::FileCompleted {
+                        hash: transfer.id.hash,
+                    });
+                }
                 return true;
             }
             Ok(true) => {}
@@ -200,7 +202,9 @@ impl Downloader {
             self.source = None;
             return None;
         };
-        self.distributor.env.record_event(Event::ChunkReceived { source });
+        self.distributor
+            .env
+            .record_event(Event::ChunkReceived { source });
         self.failed_peers.clear();
         (self.source, self.failed_search_count) = (Some(source), 0);
         self.source_chunk_count += 1;

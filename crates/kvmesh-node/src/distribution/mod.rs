@@ -163,7 +163,7 @@ impl Files {
                 let transfer = Arc::new(Transfer {
                     id,
                     chunk_count: Mutex::default(),
-chunk_count_change: Notify::new(),
+                    chunk_count_change: Notify::new(),
                     airtime_share: Default::default(),
                     state: Mutex::new(FileState::Verifying),
                     addition_time: Mutex::default(),

@@ -6,6 +6,7 @@ mod attestation;
 mod busy_boxes;
 mod caching;
 mod client_profiles;
+mod distribution;
 mod exhaustion;
 mod fetching;
 mod file_errors;
