@@ -4,7 +4,12 @@ from collections.abc import Iterator
 
 from bench.workloads.generator import PEAK_PROMPTS_PER_HOUR, Workload
 from bench.workloads.records import Record
-from bench.workloads.reference import build_faults
+from bench.workloads.reference import build_default_cache, build_faults
+
+ROLLOUT_SIZE_MB = 20
+# A radio of `building` hears 26 downloads of 24.7 s each, in 10 % of the airtime.
+ROLLOUT_ROOFLINE_S = 6430
+ROLLOUT_DURATION_S = 11_000
 
 
 def iter_measured_prompts(workload: Workload) -> Iterator[tuple[float, Record]]:
@@ -95,6 +100,37 @@ def build_faults_default_cache(seed: int, topology: str) -> Workload:
     return workload
 
 
+def add_rollout_with_failures(workload: Workload, spared_nodes: set[int]) -> None:
+    """Node 0 gets the file at time 0. A fifth of the nodes fail for good while it spreads."""
+    workload.add_event("rollout", 0, node=0, size_mb=ROLLOUT_SIZE_MB)
+    candidates = [node for node in range(1, workload.node_count) if node not in spared_nodes]
+    for node in workload.rng.sample(candidates, workload.node_count // 5):
+        workload.add_fault(workload.rng.uniform(0, ROLLOUT_ROOFLINE_S), workload.rng.choice(["kill", "power_off"]), [node])
+
+
+def build_rollout(seed: int, topology: str) -> Workload:
+    """A file spreads to 600 idle boxes."""
+    workload = Workload("rollout", seed, topology, duration_s=ROLLOUT_DURATION_S, history_per_node=0)
+    add_rollout_with_failures(workload, set())
+    return workload
+
+
+def build_rollout_zones(seed: int, _topology: str) -> Workload:
+    """The same in three zones. The second gateway of each fails too."""
+    workload = Workload("rollout-zones", seed, "estate", node_count=1500, duration_s=ROLLOUT_DURATION_S, history_per_node=0)
+    add_rollout_with_failures(workload, set(range(0, 1500, 250)))
+    workload.add_fault(ROLLOUT_ROOFLINE_S / 2, "power_off", [250, 750, 1250])
+    return workload
+
+
+def build_rollout_at_peak(seed: int, topology: str) -> Workload:
+    """The events of `default-cache`, while a file spreads that has reached every box's neighbors."""
+    workload = build_default_cache(seed, topology)
+    workload.scenario.update(name=f"rollout-at-peak-{topology}")
+    workload.add_event("rollout", -300, node=0, size_mb=ROLLOUT_SIZE_MB)
+    return workload
+
+
 VARIANT_BUILDERS = [
     build_publication_burst,
     build_repeated_edits,
@@ -104,4 +140,7 @@ VARIANT_BUILDERS = [
     build_shifting_demand,
     build_high_load,
     build_faults_default_cache,
+    build_rollout,
+    build_rollout_zones,
+    build_rollout_at_peak,
 ]

@@ -67,7 +67,7 @@ pub enum Event {
     BackgroundCompute { duration_s: f64 },
     /// This box received a valid chunk of a rollout's file.
     ChunkReceived { source: NodeId },
-    /// The file of a rollout is verified and durable. Repeated after a start and after a repair.
+    /// The file of a rollout is verified and synced. Repeated after a start and after a repair.
     FileCompleted { hash: Digest },
     /// The transport began to drop messages to or from `peer`. A ping has no `service_code`.
     PeerThrottled {

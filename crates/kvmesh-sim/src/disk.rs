@@ -46,11 +46,17 @@ struct File {
     is_synced: bool,
     /// The offsets and lengths of range writes that a power loss may zero.
     unsynced_ranges: Vec<(usize, usize)>,
+    /// The same for those whose fsync failed. No later fsync repeats them.
+    failed_ranges: Vec<(usize, usize)>,
 }
 
 impl File {
     fn count_bytes(&self) -> u64 {
         self.parts.iter().map(|part| part.len() as u64).sum()
+    }
+
+    fn is_durable(&self) -> bool {
+        self.is_synced && self.unsynced_ranges.is_empty() && self.failed_ranges.is_empty()
     }
 
     fn join_parts(&self) -> Bytes {
@@ -219,6 +225,7 @@ impl State {
                 None => Bytes::copy_from_slice(content),
             };
             file.replace_range(offset, copy);
+            (file.failed_ranges).retain(|range| *range != (offset, content.len()));
             file.unsynced_ranges.push((offset, content.len()));
             self.set_content(path, file);
             Ok(())
@@ -320,6 +327,7 @@ impl SimDisk {
             file.is_synced = true;
         }
         for file in state.files.values_mut() {
+            file.unsynced_ranges.append(&mut file.failed_ranges);
             for (offset, length) in std::mem::take(&mut file.unsynced_ranges) {
                 let kept_bytes = state.rng.random_range(0..=length);
                 file.replace_range(offset + kept_bytes, vec![0; length - kept_bytes].into());
@@ -355,7 +363,7 @@ impl SimDisk {
             (state.durable_entries.iter()).filter_map(|(path, file)| Some((path, file.as_ref()?)));
         (unchanged.chain(reverted))
             .filter(|(path, file)| {
-                path.starts_with(prefix) && file.is_synced && file.unsynced_ranges.is_empty()
+                path.starts_with(prefix) && file.is_durable()
             })
             .map(|(_, file)| file.join_parts())
             .collect()
@@ -468,13 +476,13 @@ impl Disk for SimDisk {
         (self.0.lock()).start_range_write(path, offset as usize, &content)?;
         wait_until(period.end).await;
         let state = &mut *self.0.lock();
-        state.inject_write_error(path)?;
+        let result = state.inject_write_error(path);
         state.written_bytes += content.len() as u64;
         if let Some(file) = state.files.get_mut(path) {
-            // A later fsync does not repeat a failed write of another range.
-            (file.unsynced_ranges).retain(|range| *range != (offset as usize, content.len()));
+            let ranges = file.unsynced_ranges.drain(..).filter(|(_, length)| *length > 0 && result.is_err());
+            allocate_for(None, || file.failed_ranges.extend(ranges));
         }
-        Ok(())
+        result
     }
 
     async fn rename(&self, source: &str, destination: &str) -> io::Result<()> {

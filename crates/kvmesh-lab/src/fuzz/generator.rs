@@ -291,7 +291,12 @@ impl Generator {
                 truncates,
             });
         }
+        // Without a request, a running node finds the damage only in its daily verification.
         self.time_s = end_s;
+        self.add_fault("power_off", damaged_nodes.clone());
+        self.time_s += 1.0;
+        self.add_fault("start", damaged_nodes);
+        self.time_s += 1.0;
         for node in self.list_all_nodes() {
             self.inject(Action::DiskFaults {
                 node,
@@ -301,11 +306,6 @@ impl Generator {
                 capacity_bytes: None,
             });
         }
-        // Without a request, a running node finds the damage only in its daily verification.
-        self.time_s += RECOVERY_PERIOD_S;
-        self.add_fault("power_off", damaged_nodes.clone());
-        self.time_s += 1.0;
-        self.add_fault("start", damaged_nodes);
         end_s + ROLLOUT_RECOVERY_PERIOD_S
     }
 

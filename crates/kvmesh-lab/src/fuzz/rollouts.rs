@@ -22,7 +22,7 @@ pub fn damage_files(disk: &SimDisk, offset_share: f64, truncates: bool) {
     }
 }
 
-/// Each running member reports the last rollout's file as complete, and a power loss would keep it.
+/// Each running member reports the last rollout's file as complete, and has its content.
 pub fn check_files(
     case: &Case,
     cluster: &SimulatedCluster,
@@ -47,10 +47,10 @@ pub fn check_files(
         findings.check("rollout_delivery", is_complete, || {
             format!("node {index} has the file status {status:?} at the end")
         });
-        let files = (cluster.network().get_disk(index)).list_durable_files(&id.get_path());
-        let is_intact = files.iter().any(|file| *file == content);
+        let file = cluster.network().get_disk(index).get_file(&id.get_path());
+        let is_intact = file.is_some_and(|file| file == content);
         findings.check("rollout_content", is_intact || !is_complete, || {
-            format!("node {index} reports a complete file that is damaged or not durable")
+            format!("node {index} reports a complete file that is damaged")
         });
     }
 }

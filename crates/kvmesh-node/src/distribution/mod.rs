@@ -48,7 +48,7 @@ pub enum FileState {
         missing_bytes: u64,
     },
     DiskError(String),
-    /// Verified since this process started, and durable.
+    /// Verified and synced since this process started.
     Complete,
 }
 
