@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from bench.workloads.generator import PEAK_PROMPTS_PER_HOUR, Workload
+from bench.workloads.generator import MEAN_PROMPTS_PER_HOUR, PEAK_PROMPTS_PER_HOUR, Workload
 from bench.workloads.records import Record
 from bench.workloads.reference import build_default_cache, build_faults
 
@@ -131,6 +131,14 @@ def build_rollout_at_peak(seed: int, topology: str) -> Workload:
     return workload
 
 
+def build_model_switch(seed: int, topology: str) -> Workload:
+    """600 boxes with the default cache switch to another model in waves, during five hours of mean traffic."""
+    workload = Workload("model-switch", seed, topology, flash_mb=1000, duration_s=5 * 3600)
+    workload.add_traffic(MEAN_PROMPTS_PER_HOUR)
+    workload.add_event("rollout", 1800, node=0, size_mb=0.1, load_time_s=20)
+    return workload
+
+
 VARIANT_BUILDERS = [
     build_publication_burst,
     build_repeated_edits,
@@ -143,4 +151,5 @@ VARIANT_BUILDERS = [
     build_rollout,
     build_rollout_zones,
     build_rollout_at_peak,
+    build_model_switch,
 ]

@@ -321,6 +321,16 @@ pub trait Cluster {
         anyhow::bail!("only the simulator distributes a file that is not a model")
     }
 
+    /// Resolves when the rollout's waves allow the running `node` to restart with the new model.
+    async fn wait_for_turn(&self, _node: usize) -> Result<()> {
+        anyhow::bail!("this cluster cannot switch a node's model in a rollout")
+    }
+
+    /// Called after that restart.
+    async fn report_switch(&self, _node: usize, _load_time: Duration) -> Result<()> {
+        Ok(())
+    }
+
     /// Whether prompts select confirmed templates as their model. Otherwise they send the text. The
     /// replay can check a version only if `publish_template` makes and confirms every edit.
     fn selects_templates(&self) -> bool {

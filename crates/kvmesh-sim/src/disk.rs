@@ -362,9 +362,7 @@ impl SimDisk {
         let reverted =
             (state.durable_entries.iter()).filter_map(|(path, file)| Some((path, file.as_ref()?)));
         (unchanged.chain(reverted))
-            .filter(|(path, file)| {
-                path.starts_with(prefix) && file.is_durable()
-            })
+            .filter(|(path, file)| path.starts_with(prefix) && file.is_durable())
             .map(|(_, file)| file.join_parts())
             .collect()
     }
@@ -479,7 +477,10 @@ impl Disk for SimDisk {
         let result = state.inject_write_error(path);
         state.written_bytes += content.len() as u64;
         if let Some(file) = state.files.get_mut(path) {
-            let ranges = file.unsynced_ranges.drain(..).filter(|(_, length)| *length > 0 && result.is_err());
+            let ranges = file
+                .unsynced_ranges
+                .drain(..)
+                .filter(|(_, length)| *length > 0 && result.is_err());
             allocate_for(None, || file.failed_ranges.extend(ranges));
         }
         result

@@ -6,6 +6,7 @@ mod faults;
 mod prompts;
 mod publications;
 mod reference;
+mod rollouts;
 #[cfg(test)]
 mod tests;
 
@@ -224,7 +225,7 @@ impl<'a> Phase<'a> {
                 EventKind::PublishClient(publication) => {
                     self.start_profile_publication(publication)
                 }
-                EventKind::Rollout(rollout) => self.start_rollout(rollout),
+                EventKind::Rollout(rollout) => self.start_rollout(event.line, rollout),
                 EventKind::Prompt(prompt) => self.start_prompt(event, prompt),
                 EventKind::Fault(fault) => self.start_fault(event.line, fault),
             };

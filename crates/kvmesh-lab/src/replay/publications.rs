@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{Phase, Task};
 use crate::evidence::TemplateVersion;
-use crate::workload::{ProfilePublication, Publication, RolloutEvent};
+use crate::workload::{ProfilePublication, Publication};
 
 const PUBLICATION_TIMEOUT: Duration = Duration::from_secs(600);
 const REPETITION_DELAY: Duration = Duration::from_secs(10);
@@ -78,12 +78,6 @@ impl<'a> Phase<'a> {
                 format!("the profile was not confirmed within {PUBLICATION_TIMEOUT:?}")
             })?
         })
-    }
-
-    pub(super) fn start_rollout(self, event: &'a RolloutEvent) -> Task<'a> {
-        let record = self.add_timestamp(event.clone());
-        self.replay.evidence.borrow_mut().rollouts.push(record);
-        self.cluster.start_rollout(event)
     }
 
     /// Returns false if a zone of an estate stays unreachable, which a workload's faults may cause.

@@ -342,6 +342,14 @@ impl Cluster for SimulatedCluster {
         rollouts::start_rollout(self, event).await
     }
 
+    async fn wait_for_turn(&self, node: usize) -> Result<()> {
+        rollouts::wait_for_turn(self, node).await
+    }
+
+    async fn report_switch(&self, node: usize, load_time: Duration) -> Result<()> {
+        rollouts::report_switch(self, node, load_time).await
+    }
+
     async fn stop_node(&self, node: usize, is_power_off: bool) -> Result<()> {
         let stopped_node = self.nodes.borrow_mut()[node].take();
         let stop = move |network: SimNetwork| async move {
@@ -396,7 +404,6 @@ impl Cluster for SimulatedCluster {
             baseline.configure_node(&mut config, &platform);
             let running_node = Node::start(&platform, config, model, Some(mesh)).await;
             baseline.start(&running_node, &platform);
-            platform.spawn(rollouts::follow_rollouts(running_node.clone()));
             Ok(running_node)
         };
         let start_process = move |network: SimNetwork| {

@@ -160,6 +160,13 @@ impl Parser {
                     1,
                     100,
                 )?;
+                if let Some(load_time_s) = record.load_time_s {
+                    check_range("load_time_s", load_time_s, 0.0, MAX_TIME_S)?;
+                    ensure!(
+                        record.at_s >= 0.0,
+                        "a rollout with `load_time_s` cannot be in the history"
+                    );
+                }
                 (record.at_s, EventKind::Rollout(record))
             }
             Record::Prompt(record) => (record.at_s, self.resolve_prompt(line, record)?),

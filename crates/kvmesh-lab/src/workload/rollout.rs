@@ -14,13 +14,19 @@ pub struct RolloutEvent {
     /// In units of 10^6 bytes.
     pub size_mb: f64,
     pub airtime_percent: Option<u8>,
+    /// If set, each node restarts with another model in its turn, which takes this long.
+    pub load_time_s: Option<f64>,
 }
 
 impl RolloutEvent {
-    /// Incompressible, and different for each `at_s`.
+    pub fn get_id(&self) -> u64 {
+        self.at_s.to_bits()
+    }
+
+    /// Incompressible, and different for each ID.
     pub fn generate_content(&self) -> Vec<u8> {
         let mut content = vec![0; (self.size_mb * 1e6) as usize];
-        Xoshiro256PlusPlus::seed_from_u64(self.at_s.to_bits()).fill(&mut content[..]);
+        Xoshiro256PlusPlus::seed_from_u64(self.get_id()).fill(&mut content[..]);
         content
     }
 

@@ -1,8 +1,10 @@
 //! Paces a box's downloads, so that those of all boxes on one channel stay within a share of it.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use kvmesh_core::identity::NodeId;
 use kvmesh_net::neighbors::NeighborConfig;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -13,20 +15,35 @@ use crate::environment::Environment;
 
 /// A radio defers to the downloads of the boxes in its range, and to their uploads to boxes beyond it.
 const DOWNLOADS_PER_RADIO_IN_RANGE: f64 = 1.35;
-/// A chunk costs its measured time once that exceeds this multiple of its time on a typical link.
-/// Below that, all boxes keep one pace, because a slower box would hold up all that follow it.
-const MAX_UNCHARGED_SLOWDOWN: f64 = 4.0;
-/// Bounds the wait for block transfers, so that a busy holder still passes a file on.
-pub const MAX_YIELD_TIME: Duration = Duration::from_secs(30);
+/// A box on a link that is up to this much slower than its best ones is charged as on those. It
+/// would otherwise hold up all that follow it, such as the next building.
+const MAX_UNCHARGED_SLOWDOWN: f64 = 3.0;
+/// Contention only lengthens a transfer, so the shortest of this many shows a chunk's airtime.
+const SAMPLE_COUNT: usize = 16;
+/// Until there are this many, the probes of the neighbors' links count as a sample.
+const MIN_SAMPLE_COUNT: usize = 4;
+/// Bounds the wait for block transfers.
+const MAX_YIELD_TIME: Duration = Duration::from_secs(30);
 /// Also bridges the gap between two transfers of one prompt.
 const YIELD_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the interval at a share near 0.
 const MAX_CHUNK_INTERVAL: Duration = Duration::from_secs(86_400);
 
+pub fn tune(name: &str, default: f64) -> f64 {
+    std::env::var(name).map_or(default, |text| text.parse().unwrap())
+}
+
+#[derive(Default)]
+struct History {
+    /// The times of the last chunks on the radio, newest first.
+    chunk_times_s: VecDeque<f64>,
+    /// The start of the last transfer, and its cost in seconds of the whole channel.
+    last_charge: Option<(Instant, f64)>,
+}
+
 pub struct AirtimeBudget {
     env: Arc<Environment>,
-    /// The start of the last transfer, and its cost in seconds of the whole channel.
-    last_charge: Mutex<Option<(Instant, f64)>>,
+    history: Mutex<History>,
     /// Held from the wait for the budget until the charge, because a box's files share it.
     pub request_lock: tokio::sync::Mutex<()>,
 }
@@ -35,60 +52,87 @@ impl AirtimeBudget {
     pub fn new(env: Arc<Environment>) -> Self {
         Self {
             env,
-            last_charge: Mutex::default(),
+            history: Mutex::default(),
             request_lock: Default::default(),
         }
     }
 
-    /// Returns the downloads that share this box's channel, and a chunk's time on a typical link.
+    /// Returns the downloads that share this box's channel, and the goodput of its best links.
     fn measure_channel(&self) -> (f64, Option<f64>) {
         let member_count = self.env.count_members();
-        let (mut neighbor_count, mut sampled_count) = (NeighborConfig::default().neighbor_count, 0);
-        let mut chunk_time_s = None;
+        let (mut rates, mut sampled_count) = (Vec::new(), 0);
         if let Some(neighbors) = self.env.peers.as_ref().map(|peers| &peers.neighbors) {
-            let rates = Vec::from_iter(
-                (neighbors.get_neighbors().iter()).map(|peer| peer.path.bytes_per_s),
-            );
-            neighbor_count = neighbor_count.max(rates.len());
+            rates.extend((neighbors.get_neighbors().iter()).map(|peer| peer.path.bytes_per_s));
             sampled_count = count_members_in_range(member_count, &rates, &neighbors.get_position());
-            // A source is one of the nearest few.
-            chunk_time_s = (rates.get(rates.len() / 10)).map(|rate| CHUNK_BYTES as f64 / rate);
         }
-        let download_count = (DOWNLOADS_PER_RADIO_IN_RANGE * (neighbor_count + 1) as f64)
+        let radio_count = 1 + rates.len().max(NeighborConfig::default().neighbor_count);
+        let download_count = (tune("FACTOR", DOWNLOADS_PER_RADIO_IN_RANGE) * radio_count as f64)
             .max(sampled_count as f64)
             .min(member_count as f64);
-        (download_count, chunk_time_s)
+        (download_count, rates.get(rates.len() / 10).copied())
+    }
+
+    /// Of one chunk for every box on the channel. `None` before any link is measured.
+    fn estimate_chunk_cost_s(&self) -> Option<f64> {
+        let (download_count, best_rate) = self.measure_channel();
+        let chunk_times_s = &self.history.lock().chunk_times_s;
+        let probed_time_s = (best_rate.filter(|_| chunk_times_s.len() < MIN_SAMPLE_COUNT))
+            .map(|rate| CHUNK_BYTES as f64 / rate);
+        let time_s = (chunk_times_s.iter().copied().chain(probed_time_s)).reduce(f64::min)?;
+        Some(download_count * time_s)
     }
 
     pub fn estimate_chunk_interval(&self, airtime_share: f64) -> Option<Duration> {
-        let (download_count, chunk_time_s) = self.measure_channel();
-        let cost_s = (chunk_time_s.map(|time_s| time_s * download_count))
-            .or(self.last_charge.lock().map(|(_, cost_s)| cost_s))?;
-        (airtime_share > 0.0).then(|| compute_interval(cost_s, airtime_share))
+        let cost_s = self
+            .estimate_chunk_cost_s()
+            .filter(|_| airtime_share > 0.0)?;
+        Some(compute_interval(cost_s, airtime_share))
     }
 
     /// Charges a transfer from `start_time` until now. One from another zone uses no radio.
-    pub fn charge_transfer(&self, start_time: Instant, is_wired: bool) {
-        let duration_s = start_time.elapsed().as_secs_f64();
-        let cost_s = match self.measure_channel() {
-            _ if is_wired => duration_s,
-            (count, Some(time_s)) => count * time_s.max(duration_s / MAX_UNCHARGED_SLOWDOWN),
-            (count, None) => count * duration_s,
-        };
-        *self.last_charge.lock() = Some((start_time, cost_s));
+    pub fn charge_transfer(
+        &self,
+        source: &NodeId,
+        is_wired: bool,
+        start_time: Instant,
+        size_bytes: usize,
+    ) {
+        let mut cost_s = start_time.elapsed().as_secs_f64();
+        if !is_wired {
+            // The last chunk of a file may be too short to measure.
+            if size_bytes >= CHUNK_BYTES {
+                let chunk_time_s = cost_s / self.estimate_slowdown(source).unwrap_or(1.0);
+                let chunk_times_s = &mut self.history.lock().chunk_times_s;
+                chunk_times_s.push_front(chunk_time_s);
+                chunk_times_s.truncate(SAMPLE_COUNT);
+            }
+            let chunk_share = (size_bytes as f64 / CHUNK_BYTES as f64).min(1.0);
+            cost_s = (self.estimate_chunk_cost_s()).map_or(cost_s, |cost_s| cost_s * chunk_share);
+        }
+        self.history.lock().last_charge = Some((start_time, cost_s));
+    }
+
+    /// The part of the link's slowdown, against this box's best links, that is not charged.
+    fn estimate_slowdown(&self, source: &NodeId) -> Option<f64> {
+        let path = self.env.peers.as_ref()?.neighbors.get_path(source)?;
+        Some((self.measure_channel().1? / path.bytes_per_s).clamp(1.0, MAX_UNCHARGED_SLOWDOWN))
     }
 
     /// The time until this box has earned its last transfer.
     pub fn get_debt(&self, airtime_share: f64) -> Duration {
-        (self.last_charge.lock()).map_or(Duration::ZERO, |(start_time, cost_s)| {
+        (self.history.lock().last_charge).map_or(Duration::ZERO, |(start_time, cost_s)| {
             compute_interval(cost_s, airtime_share).saturating_sub(start_time.elapsed())
         })
     }
 
-    /// Waits while this box fetches or uploads blocks, for which a prompt may be waiting.
+    /// Whether this box fetches or uploads blocks, for which a prompt may be waiting.
+    pub fn is_transferring_blocks(&self) -> bool {
+        *self.env.block_transfer_count.borrow() > 0
+    }
+
     pub async fn yield_to_prompts(&self) {
         let deadline = Instant::now() + MAX_YIELD_TIME;
-        while *self.env.block_transfer_count.borrow() > 0 && Instant::now() < deadline {
+        while self.is_transferring_blocks() && Instant::now() < deadline {
             sleep(YIELD_POLL_INTERVAL).await;
         }
     }

@@ -7,16 +7,14 @@ use std::time::Duration;
 use kvmesh_core::codec::decode;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::trace::Event;
-use kvmesh_net::transport::{Priority, Stream};
+use kvmesh_net::transport::Priority;
 use kvmesh_platform::timing::add_jitter;
 use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::airtime::MAX_YIELD_TIME;
+use super::airtime::tune;
 use super::chunk::{MAX_ENCODED_CHUNK_BYTES, VerifiedChunk, count_chunks, verify_chunk};
-use super::messages::{
-    KEEP_ALIVE_INTERVAL, MAX_MESSAGE_BYTES, Request, Response, STALL_TIMEOUT, TRANSFER_TIMEOUT,
-};
+use super::messages::{MAX_MESSAGE_BYTES, Request, Response, STALL_TIMEOUT, TRANSFER_TIMEOUT};
 use super::sources::Sources;
 use super::{AddError, Distributor, FileState, Transfer, storage};
 
@@ -31,6 +29,13 @@ const FIRST_SEARCH_DELAY: Duration = Duration::from_secs(30);
 const MAX_SEARCH_DOUBLINGS: u32 = 6;
 /// A box looks for a faster source after 2, 4, 8 and so on chunks from one, and then at this interval.
 const MAX_COMPARISON_INTERVAL_CHUNKS: u64 = 128;
+
+/// A source that pushed each chunk at once would make a whole neighborhood transmit at one time.
+/// Asking again after this share of a chunk's interval spreads the transfers over the interval.
+const RETRY_INTERVAL_SHARE: f64 = 0.1;
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+const RETRY_GROWTH_FACTOR: f64 = 1.25;
+const MIN_SOURCE_TIMEOUT: Duration = Duration::from_secs(15);
 
 pub fn start_transfer(distributor: Arc<Distributor>, transfer: Arc<Transfer>) {
     let platform = distributor.env.platform.clone();
@@ -69,7 +74,8 @@ async fn run_until<F: Future>(interruption: impl Future, future: F) -> Option<F:
 
 /// Resolves once the file is no longer required, or its prefix has another length than `chunk_count`.
 async fn wait_for_change(transfer: &Transfer, chunk_count: u64) {
-    let change = transfer.wait_for_chunk_count(|count| count != chunk_count);
+    let mut counts = transfer.chunk_count.subscribe();
+    let change = async { _ = counts.wait_for(|count| *count != chunk_count).await };
     run_until(transfer.removal.cancelled(), change).await;
 }
 
@@ -261,32 +267,38 @@ async fn fetch_chunk(
     let (budget, id) = (&sources.distributor.budget, &sources.transfer.id);
     let _guard = budget.request_lock.lock().await;
     sleep(budget.get_debt(airtime_share)).await;
-    budget.yield_to_prompts().await;
-    let transport = sources.mesh.transport();
-    let permit = transport
-        .acquire_permit(Some(&source), Priority::Background)
-        .await;
-    transport.charge_permit(permit, MAX_ENCODED_CHUNK_BYTES);
-    let mut stream = sources
-        .send_request(
-            source,
-            Request::Chunk {
-                hash: id.hash,
-                index,
-            },
-        )
-        .await?;
+    let interval = (budget.estimate_chunk_interval(airtime_share)).unwrap_or_default();
     // A source that keeps this box's pace gets the chunk within one interval.
-    let interval = budget
-        .estimate_chunk_interval(airtime_share)
-        .unwrap_or_default();
-    timeout(interval + MAX_YIELD_TIME, wait_for_chunk(&mut stream))
-        .await
-        .ok()??;
+    let deadline = Instant::now() + interval + MIN_SOURCE_TIMEOUT;
+    let mut retry_delay = interval
+        .mul_f64(tune("RETRY", RETRY_INTERVAL_SHARE))
+        .max(MIN_RETRY_DELAY);
+    let mut stream = loop {
+        budget.yield_to_prompts().await;
+        let transport = sources.mesh.transport();
+        let permit = (transport.acquire_permit(Some(&source), Priority::Background)).await;
+        transport.charge_permit(permit, MAX_ENCODED_CHUNK_BYTES);
+        let request = Request::Chunk {
+            hash: id.hash,
+            index,
+        };
+        let mut stream = sources.send_request(source, request).await?;
+        let read = stream.read_frame(MAX_MESSAGE_BYTES, STALL_TIMEOUT);
+        match decode(&timeout(TRANSFER_TIMEOUT, read).await.ok()?.ok()??).ok()? {
+            Response::Chunk => break stream,
+            Response::Later if Instant::now() >= deadline => return None,
+            Response::Later => {}
+        }
+        drop(stream);
+        let delay = add_jitter(retry_delay, &mut sources.distributor.env.lock_rng());
+        sleep(delay).await;
+        retry_delay = retry_delay.mul_f64(RETRY_GROWTH_FACTOR);
+    };
     let start_time = Instant::now();
     let read = stream.read_frame(MAX_ENCODED_CHUNK_BYTES, STALL_TIMEOUT);
     let encoded = timeout(TRANSFER_TIMEOUT, read).await.ok()?.ok()??;
-    budget.charge_transfer(start_time, sources.mesh.gateway().is_foreign_peer(&source));
+    let is_wired = sources.mesh.gateway().is_foreign_peer(&source);
+    budget.charge_transfer(&source, is_wired, start_time, encoded.len());
     let chunk = verify_chunk(id, index, encoded);
     if chunk.is_none() {
         tracing::warn!(
@@ -296,18 +308,4 @@ async fn fetch_chunk(
         );
     }
     chunk
-}
-
-async fn wait_for_chunk(stream: &mut Stream) -> Option<()> {
-    loop {
-        // The stream's own stall probes would cost more airtime than the holder's keep-alives.
-        let read = stream.read_frame(MAX_MESSAGE_BYTES, Duration::MAX);
-        let frame = timeout(KEEP_ALIVE_INTERVAL + STALL_TIMEOUT, read)
-            .await
-            .ok()?
-            .ok()??;
-        if let Response::Chunk = decode(&frame).ok()? {
-            return Some(());
-        }
-    }
 }

@@ -6,8 +6,6 @@ use kvmesh_core::digest::Digest;
 use serde::{Deserialize, Serialize};
 
 pub const MAX_MESSAGE_BYTES: usize = 64;
-/// Between the frames of a holder that has yet to send the chunk.
-pub const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(8);
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// For the bytes of one chunk: 18 kbit/s.
 pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(60);
@@ -24,17 +22,14 @@ pub struct Progress {
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     Progress(Progress),
-    /// The holder waits until it has the chunk, or until the requester drops the stream.
-    Chunk {
-        hash: Digest,
-        index: u64,
-    },
+    Chunk { hash: Digest, index: u64 },
 }
 
 /// Answers [`Request::Chunk`].
 #[derive(Serialize, Deserialize)]
 pub enum Response {
-    Pending,
+    /// The holder is busy, or this is the next chunk that it will obtain.
+    Later,
     /// The next frame is the encoded chunk.
     Chunk,
 }

@@ -2,7 +2,7 @@
 //! See journal/rollout-distribution.md.
 //!
 //! A box obtains a file's chunks in order, so its progress is one number. It keeps one source, and
-//! asks it for each next chunk, which the source sends as soon as it has it.
+//! asks it for each next chunk when its airtime budget allows.
 
 mod airtime;
 pub mod chunk;
@@ -76,9 +76,7 @@ pub enum AddError {
 struct Transfer {
     id: FileId,
     /// The length of the verified prefix.
-    chunk_count: Mutex<u64>,
-    /// A channel would wake its receivers in random order, which no simulation could repeat.
-    chunk_count_change: Notify,
+    chunk_count: watch::Sender<u64>,
     airtime_share: watch::Sender<f64>,
     state: Mutex<FileState>,
     /// When a chunk last came from [`Files::add_chunk`].
@@ -92,28 +90,13 @@ struct Transfer {
 
 impl Transfer {
     fn get_chunk_count(&self) -> u64 {
-        *self.chunk_count.lock()
-    }
-
-    fn set_chunk_count(&self, chunk_count: u64) {
-        *self.chunk_count.lock() = chunk_count;
-        self.chunk_count_change.notify_waiters();
+        *self.chunk_count.borrow()
     }
 
     /// Extends the verified prefix, if chunk `index` is the next.
     fn record_chunk(&self, index: u64) {
         if index == self.get_chunk_count() {
-            self.set_chunk_count(index + 1);
-        }
-    }
-
-    async fn wait_for_chunk_count(&self, is_expected: impl Fn(u64) -> bool) {
-        loop {
-            let change = self.chunk_count_change.notified();
-            if is_expected(self.get_chunk_count()) {
-                return;
-            }
-            change.await;
+            self.chunk_count.send_replace(index + 1);
         }
     }
 }
@@ -162,8 +145,7 @@ impl Files {
             let transfer = transfers.entry(id.hash).or_insert_with(|| {
                 let transfer = Arc::new(Transfer {
                     id,
-                    chunk_count: Mutex::default(),
-                    chunk_count_change: Notify::new(),
+                    chunk_count: Default::default(),
                     airtime_share: Default::default(),
                     state: Mutex::new(FileState::Verifying),
                     addition_time: Mutex::default(),
@@ -298,7 +280,7 @@ impl Distributor {
     fn truncate_prefix(&self, transfer: &Transfer, chunk_count: u64) {
         if chunk_count < transfer.get_chunk_count() {
             self.set_state(transfer, FileState::Verifying);
-            transfer.set_chunk_count(chunk_count);
+            transfer.chunk_count.send_replace(chunk_count);
         }
     }
 

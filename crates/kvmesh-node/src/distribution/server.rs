@@ -1,9 +1,9 @@
 //! Serves chunks to members, and to the gateways of other zones.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_net::mesh::Mesh;
@@ -12,8 +12,7 @@ use tokio::sync::{Mutex, Semaphore, mpsc};
 use tokio::time::timeout;
 
 use super::messages::{
-    KEEP_ALIVE_INTERVAL, MAX_MESSAGE_BYTES, Progress, Request, Response, STALL_TIMEOUT,
-    TRANSFER_TIMEOUT,
+    MAX_MESSAGE_BYTES, Progress, Request, Response, STALL_TIMEOUT, TRANSFER_TIMEOUT,
 };
 use super::{Distributor, Transfer};
 
@@ -100,11 +99,7 @@ impl Server {
         match request {
             Request::Progress(progress) => {
                 let response = encode(&self.record_progress(stream.peer(), progress));
-                timeout(STALL_TIMEOUT, stream.write_frame(response.into()))
-                    .await
-                    .ok()?
-                    .ok()?;
-                timeout(STALL_TIMEOUT, stream.finish()).await.ok()?.ok()
+                send_frames(stream, vec![response.into()]).await
             }
             Request::Chunk { hash, index } => {
                 let transfer = self.distributor.get_transfer(&hash)?;
@@ -115,34 +110,35 @@ impl Server {
 
     async fn send_chunk(
         &self,
-        mut stream: Stream,
+        stream: Stream,
         transfer: &Transfer,
         index: u64,
         member_lock: &Mutex<()>,
     ) -> Option<()> {
-        let mut preparation = pin!(async {
-            transfer.wait_for_chunk_count(|count| count > index).await;
-            self.distributor.budget.yield_to_prompts().await;
-            let guards = (member_lock.lock().await, self.upload_slots.acquire().await);
-            Some((
-                self.distributor.read_held_chunk(transfer, index).await?,
-                guards,
-            ))
-        });
-        let (chunk, _guards) = loop {
-            if let Ok(result) = timeout(KEEP_ALIVE_INTERVAL, &mut preparation).await {
-                break result?;
+        let chunk_count = transfer.get_chunk_count();
+        (index <= chunk_count).then_some(())?;
+        // A member's next request can overtake its acknowledgment of the previous chunk.
+        let member_guard = timeout(STALL_TIMEOUT / 2, member_lock.lock()).await.ok();
+        let guards = member_guard.zip(self.upload_slots.try_acquire().ok());
+        let is_ready = index < chunk_count && !self.distributor.budget.is_transferring_blocks();
+        let guards = guards.filter(|_| is_ready);
+        let frames = match guards {
+            Some(_) => {
+                let chunk = self.distributor.read_held_chunk(transfer, index).await?;
+                vec![encode(&Response::Chunk).into(), chunk.encoded]
             }
-            (!transfer.removal.is_cancelled() && index <= transfer.get_chunk_count() + 1)
-                .then_some(())?;
-            let write = stream.write_frame(encode(&Response::Pending).into());
-            timeout(STALL_TIMEOUT, write).await.ok()?.ok()?;
+            None => vec![encode(&Response::Later).into()],
         };
-        let upload = async {
-            stream.write_frame(encode(&Response::Chunk).into()).await?;
-            stream.write_frame(chunk.encoded).await?;
-            stream.finish().await
-        };
-        timeout(TRANSFER_TIMEOUT, upload).await.ok()?.ok()
+        send_frames(stream, frames).await
     }
+}
+
+async fn send_frames(mut stream: Stream, frames: Vec<Bytes>) -> Option<()> {
+    let send = async {
+        for frame in frames {
+            stream.write_frame(frame).await?;
+        }
+        stream.finish().await
+    };
+    timeout(TRANSFER_TIMEOUT, send).await.ok()?.ok()
 }
