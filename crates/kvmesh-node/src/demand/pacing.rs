@@ -49,21 +49,6 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(20);
 /// The time for a saved copy to appear in its neighbors' summaries.
 const SUMMARY_DELAY: Duration = Duration::from_secs(3);
 
-/// Estimates the members within interference range from the landmarks. It is 0 in a multi-hop mesh.
-pub fn count_members_in_range(
-    member_count: usize,
-    neighbor_rates: &[f64],
-    position: &Position,
-) -> usize {
-    // Landmarks are a random sample of the members. If all are in range, so is the whole mesh.
-    let min_rate = (neighbor_rates.last()).map_or(0.0, |rate| rate / INTERFERENCE_RANGE_FACTOR);
-    let near_count = (position.iter_landmark_bytes_per_s())
-        .filter(|rate| *rate >= min_rate)
-        .count();
-    member_count * near_count.saturating_sub(INCIDENTAL_LANDMARK_COUNT)
-        / (LANDMARK_COUNT - INCIDENTAL_LANDMARK_COUNT)
-}
-
 /// What one box may send, and the goodputs of its neighbors, fastest first.
 struct Channel {
     packets_per_s: f64,
@@ -73,7 +58,13 @@ struct Channel {
 
 impl Channel {
     fn new(member_count: usize, neighbor_rates: Vec<f64>, position: &Position) -> Self {
-        let sampled_count = count_members_in_range(member_count, &neighbor_rates, position);
+        // Landmarks are a random sample of the members. If all are in range, so is the whole mesh.
+        let min_rate = (neighbor_rates.last()).map_or(0.0, |rate| rate / INTERFERENCE_RANGE_FACTOR);
+        let near_count = (position.iter_landmark_bytes_per_s())
+            .filter(|rate| *rate >= min_rate)
+            .count();
+        let sampled_count = member_count * near_count.saturating_sub(INCIDENTAL_LANDMARK_COUNT)
+            / (LANDMARK_COUNT - INCIDENTAL_LANDMARK_COUNT);
         // A frame occupies the channels around both of its ends.
         let radio_count = (2 * (neighbor_rates.len() + 1)).max(sampled_count);
         Self {

@@ -5,16 +5,21 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
-use kvmesh_net::neighbors::NeighborConfig;
+use kvmesh_core::path::LANDMARK_COUNT;
+use kvmesh_net::neighbors::{NeighborConfig, Neighbors};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::chunk::CHUNK_BYTES;
-use crate::demand::pacing::count_members_in_range;
 use crate::environment::Environment;
 
 /// A radio defers to the downloads of the boxes in its range, and to their uploads to boxes beyond it.
 const DOWNLOADS_PER_RADIO_IN_RANGE: f64 = 1.35;
+/// Landmarks are random members. If this many are near, the whole mesh shares one channel. An estimate
+/// in proportion to the near ones is too high on some boxes, and those hold up all that follow them.
+const MIN_SINGLE_CHANNEL_LANDMARK_COUNT: usize = LANDMARK_COUNT * 3 / 4;
+/// A landmark is near if it is at most this much slower than the best links, which admits two hops.
+const MAX_NEAR_SLOWDOWN: f64 = 2.5;
 /// A box on a link that is up to this much slower than its best ones is charged as on those. It
 /// would otherwise hold up all that follow it, such as the next building.
 const MAX_UNCHARGED_SLOWDOWN: f64 = 3.0;
@@ -59,17 +64,19 @@ impl AirtimeBudget {
 
     /// Returns the downloads that share this box's channel, and the goodput of its best links.
     fn measure_channel(&self) -> (f64, Option<f64>) {
-        let member_count = self.env.count_members();
-        let (mut rates, mut sampled_count) = (Vec::new(), 0);
-        if let Some(neighbors) = self.env.peers.as_ref().map(|peers| &peers.neighbors) {
-            rates.extend((neighbors.get_neighbors().iter()).map(|peer| peer.path.bytes_per_s));
-            sampled_count = count_members_in_range(member_count, &rates, &neighbors.get_position());
-        }
-        let radio_count = 1 + rates.len().max(NeighborConfig::default().neighbor_count);
-        let download_count = (tune("FACTOR", DOWNLOADS_PER_RADIO_IN_RANGE) * radio_count as f64)
-            .max(sampled_count as f64)
-            .min(member_count as f64);
-        (download_count, rates.get(rates.len() / 10).copied())
+        let neighbors = self.env.peers.as_ref().map(|peers| &peers.neighbors);
+        let peers = neighbors.map(Neighbors::get_neighbors).unwrap_or_default();
+        let best_rate = (peers.get(peers.len() / 10)).map(|peer| peer.path.bytes_per_s);
+        let position = neighbors.map(Neighbors::get_position).unwrap_or_default();
+        let near_landmark_count = (position.iter_landmark_bytes_per_s())
+            .filter(|rate| best_rate.is_some_and(|best| rate * MAX_NEAR_SLOWDOWN >= best))
+            .count();
+        let radio_count = 1 + peers.len().max(NeighborConfig::default().neighbor_count);
+        let download_count = match near_landmark_count {
+            MIN_SINGLE_CHANNEL_LANDMARK_COUNT.. => f64::INFINITY,
+            _ => tune("FACTOR", DOWNLOADS_PER_RADIO_IN_RANGE) * radio_count as f64,
+        };
+        (download_count.min(self.env.count_members() as f64), best_rate)
     }
 
     /// Of one chunk for every box on the channel. `None` before any link is measured.

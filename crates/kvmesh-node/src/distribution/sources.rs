@@ -68,7 +68,7 @@ impl Sources {
         }
         let neighbors = self.list_neighbors();
         let source_entry = neighbors.iter().find(|(id, _)| id == source);
-        let min_rate = source_entry.map_or(0.0, |(_, rate)| MIN_SPEEDUP * rate);
+        let min_rate = source_entry.map_or(0.0, |(_, rate)| super::airtime::tune("SPEEDUP", MIN_SPEEDUP) * rate);
         (neighbors.iter().filter(|(_, rate)| *rate > min_rate))
             .map(|(id, _)| *id)
             .collect()
@@ -138,7 +138,7 @@ impl Sources {
                     &encode(&self.get_progress()),
                     permit,
                 );
-                sleep(ANNOUNCEMENT_GAP).await;
+                sleep(ANNOUNCEMENT_GAP.mul_f64(super::airtime::tune("GAP", 1.0))).await;
             }
         }
     }
