@@ -76,7 +76,10 @@ impl AirtimeBudget {
             MIN_SINGLE_CHANNEL_LANDMARK_COUNT.. => f64::INFINITY,
             _ => tune("FACTOR", DOWNLOADS_PER_RADIO_IN_RANGE) * radio_count as f64,
         };
-        (download_count.min(self.env.count_members() as f64), best_rate)
+        (
+            download_count.min(self.env.count_members() as f64),
+            best_rate,
+        )
     }
 
     /// Of one chunk for every box on the channel. `None` before any link is measured.

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
+use futures::StreamExt;
 use kvmesh_core::codec::decode;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::trace::Event;
@@ -27,8 +29,8 @@ const ADDITION_TIMEOUT: Duration = Duration::from_secs(10);
 const FIRST_SEARCH_WIDTH: usize = 4;
 const FIRST_SEARCH_DELAY: Duration = Duration::from_secs(30);
 const MAX_SEARCH_DOUBLINGS: u32 = 6;
-/// A box looks for a faster source after 2, 4, 8 and so on chunks from one, and then at this interval.
-const MAX_COMPARISON_INTERVAL_CHUNKS: u64 = 128;
+/// A box selects its sources again 2, 4, 8 and so on chunks after a search, and then at this interval.
+const MAX_COMPARISON_INTERVAL_CHUNKS: u64 = 16;
 
 /// A source that pushed each chunk at once would make a whole neighborhood transmit at one time.
 /// Asking again after this share of a chunk's interval spreads the transfers over the interval.
@@ -54,8 +56,8 @@ pub fn start_transfer(distributor: Arc<Distributor>, transfer: Arc<Transfer>) {
         distributor,
         transfer,
         sources,
-        source: None,
-        source_chunk_count: 0,
+        source_ids: Vec::new(),
+        received_count: 0,
         failed_peers: BTreeSet::new(),
         failed_search_count: 0,
         rng: platform.fork_rng(),
@@ -84,9 +86,10 @@ struct Downloader {
     transfer: Arc<Transfer>,
     /// `None` on a box that is not enrolled.
     sources: Option<Sources>,
-    source: Option<NodeId>,
-    /// The chunks that `source` has sent.
-    source_chunk_count: u64,
+    /// In the order of their next use.
+    source_ids: Vec<NodeId>,
+    /// The chunks received since the last search.
+    received_count: u64,
     /// Those that did not send the next chunk. They get another attempt after a backoff or a success.
     failed_peers: BTreeSet<NodeId>,
     failed_search_count: u32,
@@ -199,39 +202,65 @@ impl Downloader {
         index: u64,
         airtime_share: f64,
     ) -> Option<VerifiedChunk> {
-        let source = match self.source {
-            Some(source) => source,
-            None => self.search_source(sources, index).await?,
-        };
-        let Some(chunk) = fetch_chunk(sources, source, index, airtime_share).await else {
-            self.failed_peers.insert(source);
-            self.source = None;
-            return None;
-        };
-        self.distributor
-            .env
-            .record_event(Event::ChunkReceived { source });
+        if self.source_ids.is_empty() {
+            self.source_ids = vec![self.search_source(sources, index).await?];
+        }
+        let (source, chunk) = self.fetch_chunk(sources, index, airtime_share).await?;
+        (self.distributor.env).record_event(Event::ChunkReceived { source });
         self.failed_peers.clear();
-        (self.source, self.failed_search_count) = (Some(source), 0);
-        self.source_chunk_count += 1;
-        let count = self.source_chunk_count;
+        self.failed_search_count = 0;
+        self.received_count += 1;
+        let count = self.received_count;
         if (count > 1 && count.is_power_of_two())
-            || count.is_multiple_of(MAX_COMPARISON_INTERVAL_CHUNKS)
+            || count.is_multiple_of(tune("COMPARE", MAX_COMPARISON_INTERVAL_CHUNKS as f64) as u64)
         {
             // This box has yet to store the chunk, so a holder of it is not downstream of this box.
-            let candidates = sources.list_faster_neighbors(&source);
-            if let Some(holder) = sources.find_holder(candidates, index).await {
-                (self.source, self.source_chunk_count) = (Some(holder), 0);
-            }
+            self.source_ids = sources.select_sources(source, index).await;
         }
         Some(chunk)
+    }
+
+    /// Asks the sources in turn, once the budget allows. Returns `None` when none is left.
+    async fn fetch_chunk(
+        &mut self,
+        sources: &Sources,
+        index: u64,
+        airtime_share: f64,
+    ) -> Option<(NodeId, VerifiedChunk)> {
+        let budget = &sources.distributor.budget;
+        let _guard = budget.request_lock.lock().await;
+        sleep(budget.get_debt(airtime_share)).await;
+        let interval = (budget.estimate_chunk_interval(airtime_share)).unwrap_or_default();
+        // A source that keeps this box's pace gets the chunk within one interval.
+        let deadline = Instant::now() + interval + MIN_SOURCE_TIMEOUT;
+        let mut retry_delay =
+            (interval.mul_f64(tune("RETRY", RETRY_INTERVAL_SHARE))).max(MIN_RETRY_DELAY);
+        loop {
+            budget.yield_to_prompts().await;
+            for source in self.source_ids.clone() {
+                match request_chunk(sources, source, index).await {
+                    Some(Poll::Ready(chunk)) => {
+                        self.source_ids.sort_by_key(|id| *id == source);
+                        return Some((source, chunk));
+                    }
+                    Some(Poll::Pending) if Instant::now() < deadline => {}
+                    _ => {
+                        self.source_ids.retain(|id| *id != source);
+                        self.failed_peers.insert(source);
+                    }
+                }
+            }
+            self.source_ids.first()?;
+            sleep(add_jitter(retry_delay, &mut self.rng)).await;
+            retry_delay = retry_delay.mul_f64(RETRY_GROWTH_FACTOR);
+        }
     }
 
     /// Returns `None` after a backoff, which an offer ends.
     async fn search_source(&mut self, sources: &Sources, index: u64) -> Option<NodeId> {
         let factor = 1 << self.failed_search_count.min(MAX_SEARCH_DOUBLINGS);
         // The source of a running transfer may have been the only link to the holders.
-        let min_width = if self.source_chunk_count > 0 {
+        let min_width = if self.received_count > 0 {
             self.distributor.env.list_neighbor_rates().len()
         } else {
             0
@@ -240,8 +269,8 @@ impl Downloader {
             .list_candidates(min_width.max(FIRST_SEARCH_WIDTH * factor))
             .await;
         candidates.retain(|peer| !self.failed_peers.contains(peer));
-        if let Some(holder) = sources.find_holder(candidates, index).await {
-            self.source_chunk_count = 0;
+        if let Some(holder) = sources.filter_holders(candidates, index).next().await {
+            self.received_count = 0;
             return Some(holder);
         }
         self.distributor
@@ -258,42 +287,25 @@ impl Downloader {
     }
 }
 
-async fn fetch_chunk(
+/// Returns `None` if `source` has failed, is behind this box, or has sent an invalid chunk.
+async fn request_chunk(
     sources: &Sources,
     source: NodeId,
     index: u64,
-    airtime_share: f64,
-) -> Option<VerifiedChunk> {
+) -> Option<Poll<VerifiedChunk>> {
     let (budget, id) = (&sources.distributor.budget, &sources.transfer.id);
-    let _guard = budget.request_lock.lock().await;
-    sleep(budget.get_debt(airtime_share)).await;
-    let interval = (budget.estimate_chunk_interval(airtime_share)).unwrap_or_default();
-    // A source that keeps this box's pace gets the chunk within one interval.
-    let deadline = Instant::now() + interval + MIN_SOURCE_TIMEOUT;
-    let mut retry_delay = interval
-        .mul_f64(tune("RETRY", RETRY_INTERVAL_SHARE))
-        .max(MIN_RETRY_DELAY);
-    let mut stream = loop {
-        budget.yield_to_prompts().await;
-        let transport = sources.mesh.transport();
-        let permit = (transport.acquire_permit(Some(&source), Priority::Background)).await;
-        transport.charge_permit(permit, MAX_ENCODED_CHUNK_BYTES);
-        let request = Request::Chunk {
-            hash: id.hash,
-            index,
-        };
-        let mut stream = sources.send_request(source, request).await?;
-        let read = stream.read_frame(MAX_MESSAGE_BYTES, STALL_TIMEOUT);
-        match decode(&timeout(TRANSFER_TIMEOUT, read).await.ok()?.ok()??).ok()? {
-            Response::Chunk => break stream,
-            Response::Later if Instant::now() >= deadline => return None,
-            Response::Later => {}
-        }
-        drop(stream);
-        let delay = add_jitter(retry_delay, &mut sources.distributor.env.lock_rng());
-        sleep(delay).await;
-        retry_delay = retry_delay.mul_f64(RETRY_GROWTH_FACTOR);
+    let transport = sources.mesh.transport();
+    let permit = (transport.acquire_permit(Some(&source), Priority::Background)).await;
+    transport.charge_permit(permit, MAX_ENCODED_CHUNK_BYTES);
+    let request = Request::Chunk {
+        hash: id.hash,
+        index,
     };
+    let mut stream = sources.send_request(source, request).await?;
+    let read = stream.read_frame(MAX_MESSAGE_BYTES, STALL_TIMEOUT);
+    if let Response::Later = decode(&timeout(TRANSFER_TIMEOUT, read).await.ok()?.ok()??).ok()? {
+        return Some(Poll::Pending);
+    }
     let start_time = Instant::now();
     let read = stream.read_frame(MAX_ENCODED_CHUNK_BYTES, STALL_TIMEOUT);
     let encoded = timeout(TRANSFER_TIMEOUT, read).await.ok()?.ok()??;
@@ -307,5 +319,5 @@ async fn fetch_chunk(
             id.get_path()
         );
     }
-    chunk
+    chunk.map(Poll::Ready)
 }

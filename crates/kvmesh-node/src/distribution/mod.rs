@@ -1,8 +1,8 @@
 //! Obtains the files of rollouts from the nearest boxes that have them, and serves them.
 //! See journal/rollout-distribution.md.
 //!
-//! A box obtains a file's chunks in order, so its progress is one number. It keeps one source, and
-//! asks it for each next chunk when its airtime budget allows.
+//! A box obtains a file's chunks in order, so its progress is one number. When its airtime budget
+//! allows the next chunk, it asks its few nearest sources in turn.
 
 mod airtime;
 pub mod chunk;

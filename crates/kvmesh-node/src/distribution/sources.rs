@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::stream::{BoxStream, StreamExt};
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_net::mesh::Mesh;
@@ -21,8 +21,11 @@ const CONCURRENT_QUERY_COUNT: usize = 4;
 const RANDOM_MEMBER_COUNT: usize = 4;
 /// Lets the nearer neighbors get the first chunk, and offer it to the others over better links.
 const ANNOUNCEMENT_GAP: Duration = Duration::from_secs(1);
-/// A source is replaced by a neighbor that is this much faster.
-const MIN_SPEEDUP: f64 = 1.15;
+/// A box's sources are at most this much slower than its fastest one.
+const MAX_SOURCE_SLOWDOWN: f64 = 1.12;
+const MAX_SOURCE_COUNT: usize = 3;
+/// Bounds the queries of a comparison among many equal links.
+const MAX_COMPARED_COUNT: usize = 8;
 
 /// The peers of one file.
 #[derive(Clone)]
@@ -62,29 +65,46 @@ impl Sources {
         ids
     }
 
-    pub fn list_faster_neighbors(&self, source: &NodeId) -> Vec<NodeId> {
-        if self.mesh.gateway().is_foreign_peer(source) {
-            return Vec::new();
+    /// Returns the fastest neighbors that have chunk `index`, or else `source`, which has sent it.
+    pub async fn select_sources(&self, source: NodeId, index: u64) -> Vec<NodeId> {
+        if self.mesh.gateway().is_foreign_peer(&source) {
+            return vec![source];
         }
         let neighbors = self.list_neighbors();
-        let source_entry = neighbors.iter().find(|(id, _)| id == source);
-        let min_rate = source_entry.map_or(0.0, |(_, rate)| super::airtime::tune("SPEEDUP", MIN_SPEEDUP) * rate);
-        (neighbors.iter().filter(|(_, rate)| *rate > min_rate))
-            .map(|(id, _)| *id)
+        let max_slowdown = super::airtime::tune("SLOWDOWN", MAX_SOURCE_SLOWDOWN);
+        let find_min_rate = |holder: &NodeId| {
+            let entry = neighbors.iter().find(|(id, _)| id == holder);
+            entry.map_or(0.0, |(_, rate)| rate / max_slowdown)
+        };
+        let max_count = match neighbors.iter().position(|(id, _)| *id == source) {
+            Some(rank) => MAX_COMPARED_COUNT.max(rank + 1),
+            None => usize::MAX,
+        };
+        let source_min_rate = find_min_rate(&source);
+        let candidates = (neighbors.iter().take(max_count))
+            .filter(|(_, rate)| *rate >= source_min_rate)
+            .map(|(id, _)| *id);
+        let holders = self.filter_holders(candidates.collect(), index);
+        let mut holders: Vec<_> = holders
+            .take(super::airtime::tune("COUNT", MAX_SOURCE_COUNT as f64) as usize)
             .collect()
+            .await;
+        let Some(min_rate) = holders.first().map(find_min_rate) else {
+            return vec![source];
+        };
+        holders.retain(|holder| find_min_rate(holder) * max_slowdown >= min_rate);
+        holders
     }
 
-    /// Returns the first of `candidates` that has chunk `index`.
-    pub async fn find_holder(&self, candidates: Vec<NodeId>, index: u64) -> Option<NodeId> {
-        let mut responses = futures::stream::iter(candidates)
-            .map(|peer| async move { (peer, self.exchange_progress(peer).await) })
-            .buffered(CONCURRENT_QUERY_COUNT);
-        while let Some((peer, chunk_count)) = responses.next().await {
-            if chunk_count > Some(index) {
-                return Some(peer);
-            }
-        }
-        None
+    /// Yields those of `candidates` that have chunk `index`, in order.
+    pub fn filter_holders(&self, candidates: Vec<NodeId>, index: u64) -> BoxStream<'_, NodeId> {
+        futures::stream::iter(candidates)
+            .map(move |peer| async move {
+                (self.exchange_progress(peer).await? > index).then_some(peer)
+            })
+            .buffered(CONCURRENT_QUERY_COUNT)
+            .filter_map(std::future::ready)
+            .boxed()
     }
 
     fn get_progress(&self) -> Progress {
