@@ -1,6 +1,7 @@
 pub mod answer;
 pub mod clients;
 pub mod codec;
+pub mod distribution;
 pub mod files;
 pub mod formats;
 pub mod grammar;
