@@ -9,7 +9,7 @@ from bench.workloads.reference import build_default_cache, build_faults
 ROLLOUT_SIZE_MB = 20
 # A radio of `building` hears 26 downloads of 24.7 s each, in 10 % of the airtime.
 ROLLOUT_ROOFLINE_S = 6430
-ROLLOUT_DURATION_S = 11_000
+ROLLOUT_DURATION_S = 15_000
 
 
 def iter_measured_prompts(workload: Workload) -> Iterator[tuple[float, Record]]:

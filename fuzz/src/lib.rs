@@ -15,7 +15,8 @@ use json_mutator::replace_json_value;
 use message_mutator::add_random_rules;
 pub use targets::mesh::list_intercepted_subjects;
 use targets::{
-    answer, clients, codec, distribution, files, formats, grammar, llama, log, member, mesh, requests, storage,
+    answer, clients, codec, distribution, files, formats, grammar, llama, log, member, mesh,
+    requests, storage,
 };
 
 type Mutator = fn(&[u8], &mut StdRng) -> Option<Vec<u8>>;
@@ -73,7 +74,11 @@ pub const TARGETS: &[Target] = &[
     ),
     define_target("real_tokenizer", llama::check_tokenizer, replace_byte),
     define_target("records", formats::check_records, replace_byte),
-    define_target("rollout_files", distribution::check_file_traffic, replace_byte),
+    define_target(
+        "rollout_files",
+        distribution::check_file_traffic,
+        replace_byte,
+    ),
     define_target("state_layout", llama::check_state_layout, replace_byte),
     define_target(
         "stored_files",

@@ -5,7 +5,8 @@ use std::path::Path;
 
 use kvmesh_lab::cluster::ClusterSettings;
 use kvmesh_lab::fuzz::{
-    Case, FuzzOutcome, count_faults, generate_case, generate_estate_case, run_case,
+    Case, FuzzOutcome, count_faults, generate_case, generate_estate_case, generate_rollout_case,
+    run_case,
 };
 use kvmesh_lab::policy::LabPolicy;
 use kvmesh_lab::soak::{generate_soak_case, run_soak};
@@ -126,6 +127,24 @@ fn fixed_estates_keep_every_promise() {
         "zone_members",
     ] {
         assert!(case_counts.contains_key(check), "{check}");
+    }
+}
+
+#[test]
+fn file_of_a_rollout_reaches_every_member_reproducibly() {
+    for seed in 0..3 {
+        let [outcome, repetition] =
+            [(); 2].map(|()| run_content(&generate_rollout_case(seed, Some(10))));
+        assert!(
+            outcome.failures.is_empty(),
+            "seed {seed}: {:#?}",
+            outcome.failures
+        );
+        assert!(outcome.case_counts["rollout_delivery"] >= 9);
+        assert!(
+            format!("{:?}", outcome.evidence) == format!("{:?}", repetition.evidence),
+            "two runs of seed {seed} differ"
+        );
     }
 }
 

@@ -38,7 +38,8 @@ pub fn check_file_traffic(input: &[u8]) {
                 0 => transport.send(peer, Service::Files, &message),
                 1 => {
                     let request = [&[offset as u8 % 3], &message[..]].concat();
-                    if let Ok(mut stream) = transport.open_stream(peer, Service::Files, TIMEOUT).await
+                    if let Ok(mut stream) =
+                        transport.open_stream(peer, Service::Files, TIMEOUT).await
                         && stream.write_frame(request.into()).await.is_ok()
                     {
                         while let Ok(Some(_)) = stream.read_frame(1 << 20, TIMEOUT).await {}
@@ -52,7 +53,10 @@ pub fn check_file_traffic(input: &[u8]) {
                     let end = chunk.len().min(offset + payload.len());
                     chunk.splice(offset.min(end)..end, payload.iter().copied());
                     let chunk = Bytes::from(chunk);
-                    assert_eq!(verify_chunk(&id, index, chunk.clone()).is_some(), chunk == original);
+                    assert_eq!(
+                        verify_chunk(&id, index, chunk.clone()).is_some(),
+                        chunk == original
+                    );
                     transport.send(peer, Service::Files, &encode(&(id.hash, u64::MAX)));
                     while let Ok(Some(query)) = timeout(TIMEOUT, queries.recv()).await {
                         if let Some(responder) = query.responder {
@@ -65,7 +69,11 @@ pub fn check_file_traffic(input: &[u8]) {
                         _ = stream.finish().await;
                     }
                 }
-                _ => _ = files.add_chunk(id.hash, offset as u64, payload.to_vec().into()).await,
+                _ => {
+                    _ = files
+                        .add_chunk(id.hash, offset as u64, payload.to_vec().into())
+                        .await
+                }
             }
             sleep_seconds(1).await;
         }

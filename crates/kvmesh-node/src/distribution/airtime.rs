@@ -13,8 +13,9 @@ use tokio::time::{Instant, sleep};
 use super::chunk::CHUNK_BYTES;
 use crate::environment::Environment;
 
-/// A radio defers to the downloads of the boxes in its range, and to their uploads to boxes beyond it.
-const DOWNLOADS_PER_RADIO_IN_RANGE: f64 = 1.35;
+/// A radio defers to the downloads of the boxes in its range, and to their uploads to boxes beyond
+/// it, which add a third. The busiest radio of a mesh hears a quarter more than a typical one.
+const DOWNLOADS_PER_RADIO_IN_RANGE: f64 = 4.0 / 3.0 * 1.25;
 /// Landmarks are random members. If this many are near, the whole mesh shares one channel. An estimate
 /// in proportion to the near ones is too high on some boxes, and those hold up all that follow them.
 const MIN_SINGLE_CHANNEL_LANDMARK_COUNT: usize = LANDMARK_COUNT * 3 / 4;
@@ -33,10 +34,6 @@ const MAX_YIELD_TIME: Duration = Duration::from_secs(30);
 const YIELD_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the interval at a share near 0.
 const MAX_CHUNK_INTERVAL: Duration = Duration::from_secs(86_400);
-
-pub fn tune(name: &str, default: f64) -> f64 {
-    std::env::var(name).map_or(default, |text| text.parse().unwrap())
-}
 
 #[derive(Default)]
 struct History {
@@ -74,7 +71,7 @@ impl AirtimeBudget {
         let radio_count = 1 + peers.len().max(NeighborConfig::default().neighbor_count);
         let download_count = match near_landmark_count {
             MIN_SINGLE_CHANNEL_LANDMARK_COUNT.. => f64::INFINITY,
-            _ => tune("FACTOR", DOWNLOADS_PER_RADIO_IN_RANGE) * radio_count as f64,
+            _ => DOWNLOADS_PER_RADIO_IN_RANGE * radio_count as f64,
         };
         (
             download_count.min(self.env.count_members() as f64),

@@ -14,7 +14,6 @@ use kvmesh_platform::timing::add_jitter;
 use rand::rngs::StdRng;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::airtime::tune;
 use super::chunk::{MAX_ENCODED_CHUNK_BYTES, VerifiedChunk, count_chunks, verify_chunk};
 use super::messages::{MAX_MESSAGE_BYTES, Request, Response, STALL_TIMEOUT, TRANSFER_TIMEOUT};
 use super::sources::Sources;
@@ -212,7 +211,7 @@ impl Downloader {
         self.received_count += 1;
         let count = self.received_count;
         if (count > 1 && count.is_power_of_two())
-            || count.is_multiple_of(tune("COMPARE", MAX_COMPARISON_INTERVAL_CHUNKS as f64) as u64)
+            || count.is_multiple_of(MAX_COMPARISON_INTERVAL_CHUNKS)
         {
             // This box has yet to store the chunk, so a holder of it is not downstream of this box.
             self.source_ids = sources.select_sources(source, index).await;
@@ -233,8 +232,7 @@ impl Downloader {
         let interval = (budget.estimate_chunk_interval(airtime_share)).unwrap_or_default();
         // A source that keeps this box's pace gets the chunk within one interval.
         let deadline = Instant::now() + interval + MIN_SOURCE_TIMEOUT;
-        let mut retry_delay =
-            (interval.mul_f64(tune("RETRY", RETRY_INTERVAL_SHARE))).max(MIN_RETRY_DELAY);
+        let mut retry_delay = (interval.mul_f64(RETRY_INTERVAL_SHARE)).max(MIN_RETRY_DELAY);
         loop {
             budget.yield_to_prompts().await;
             for source in self.source_ids.clone() {

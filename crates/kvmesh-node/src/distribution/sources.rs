@@ -71,10 +71,9 @@ impl Sources {
             return vec![source];
         }
         let neighbors = self.list_neighbors();
-        let max_slowdown = super::airtime::tune("SLOWDOWN", MAX_SOURCE_SLOWDOWN);
         let find_min_rate = |holder: &NodeId| {
             let entry = neighbors.iter().find(|(id, _)| id == holder);
-            entry.map_or(0.0, |(_, rate)| rate / max_slowdown)
+            entry.map_or(0.0, |(_, rate)| rate / MAX_SOURCE_SLOWDOWN)
         };
         let max_count = match neighbors.iter().position(|(id, _)| *id == source) {
             Some(rank) => MAX_COMPARED_COUNT.max(rank + 1),
@@ -85,14 +84,11 @@ impl Sources {
             .filter(|(_, rate)| *rate >= source_min_rate)
             .map(|(id, _)| *id);
         let holders = self.filter_holders(candidates.collect(), index);
-        let mut holders: Vec<_> = holders
-            .take(super::airtime::tune("COUNT", MAX_SOURCE_COUNT as f64) as usize)
-            .collect()
-            .await;
+        let mut holders: Vec<_> = holders.take(MAX_SOURCE_COUNT).collect().await;
         let Some(min_rate) = holders.first().map(find_min_rate) else {
             return vec![source];
         };
-        holders.retain(|holder| find_min_rate(holder) * max_slowdown >= min_rate);
+        holders.retain(|holder| find_min_rate(holder) * MAX_SOURCE_SLOWDOWN >= min_rate);
         holders
     }
 
@@ -158,7 +154,7 @@ impl Sources {
                     &encode(&self.get_progress()),
                     permit,
                 );
-                sleep(ANNOUNCEMENT_GAP.mul_f64(super::airtime::tune("GAP", 1.0))).await;
+                sleep(ANNOUNCEMENT_GAP).await;
             }
         }
     }
