@@ -321,3 +321,18 @@ fn households_compute_only_what_their_client_profile_lacks() {
         );
     }
 }
+
+#[test]
+fn simulate_spreads_a_rollout_across_zones_and_counts_no_chunk_as_control_traffic() {
+    let directory = tempfile::tempdir().unwrap();
+    let workload_path = Path::new(WORKLOAD_PATH).with_file_name("rollout.jsonl");
+    let output = replay_workload("simulate", &workload_path, "default", directory.path());
+    assert_exit_code(&output, 0);
+    let report = read_json(&directory.path().join("report.json"));
+    let get_number = |pointer: &str| report.pointer(pointer).unwrap().as_f64().unwrap();
+    assert!((0..12).all(|node| get_number(&format!("/rollout/completion_times_s/{node}")) < 400.0));
+    assert_eq!(get_number("/rollout/received_copy_count"), 11.0);
+    assert!(get_number("/mesh/control_bytes_per_s") < 0.1 * get_number("/mesh/bytes_per_s"));
+    // The node has computed or fetched the template for both models.
+    assert!(get_number("/nodes/10/saved_tokens") >= 600.0);
+}

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use kvmesh::config::Config;
 use kvmesh::data_directory::Endpoint;
+use kvmesh_core::file::{FILE_DIRECTORY, FileId};
 use kvmesh_engine::{Message, Prompt, Role, generate_uncached};
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -543,5 +544,42 @@ fn mesh_moves_to_another_model_and_back_under_load_and_kills() {
                 "{fingerprints:?}"
             );
         }
+    });
+}
+
+#[test]
+fn file_that_is_added_at_any_box_spreads_from_there() {
+    let building = Building::start(3, |_, _| {});
+    let [path, other_path] =
+        [1, 2].map(|seed| building.write_model(&format!("{seed}.gguf"), TinyModel::new(seed)));
+    let [first_box, second_box, third_box] = &building.boxes[..] else {
+        unreachable!()
+    };
+    // The command's own box cannot store the file.
+    std::fs::write(first_box.config.data_directory.join(FILE_DIRECTORY), "").unwrap();
+    let arguments = [
+        "rollout",
+        "model",
+        &path,
+        "--skip-check",
+        "--yes",
+        &building.key_option,
+    ];
+    first_box.assert_failure(&arguments, "the rollout is confirmed, but the box lacks");
+    for test_box in [second_box, third_box] {
+        wait_for_report(test_box, "/rollouts/0/phase", "no_source");
+    }
+    second_box.assert_failure(
+        &["rollout", "add", &other_path],
+        "no rollout that this box knows",
+    );
+    second_box.assert_failure(&["rollout", "add", "/"], "not a regular file");
+    std::fs::rename(&path, &other_path).unwrap();
+    second_box.run_json_command(&["rollout", "add", &other_path]);
+    let content = std::fs::read(&other_path).unwrap();
+    let id = FileId::compute(&content[..]).unwrap();
+    wait_until("the third box has the file", || {
+        let copy = std::fs::read(third_box.config.data_directory.join(id.get_path())).ok()?;
+        (copy == content).then_some(())
     });
 }
