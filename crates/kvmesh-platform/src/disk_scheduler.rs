@@ -101,6 +101,11 @@ impl DiskScheduler {
         }
     }
 
+    /// Returns a scheduler of the same device, whose queues no deferral of this one affects.
+    pub fn create_sibling(&self) -> Self {
+        Self::new(self.device.clone(), self.deadlines.spawner.clone())
+    }
+
     /// Omits file names, because those of private blocks must not leave the box.
     pub fn list_unreadable_directories(&self) -> BTreeSet<String> {
         (self.unreadable_paths.lock().iter())

@@ -105,8 +105,7 @@ impl Downloader {
                 if self.finish_file().await {
                     run_until(change, self.scrub_file()).await;
                 }
-            } else if (storage::read_chunk(distributor.env.store.disk(), &transfer.id, index).await)
-                .is_some()
+            } else if (storage::read_chunk(&*distributor.disk, &transfer.id, index).await).is_some()
             {
                 transfer.record_chunk(index);
             } else if let Some(Some(chunk)) = run_until(change, self.obtain_chunk(index)).await {
@@ -125,7 +124,7 @@ impl Downloader {
         if transfer.removal.is_cancelled() {
             return false;
         }
-        let result = storage::finish_file(distributor.env.store.disk(), &transfer.id).await;
+        let result = storage::finish_file(&*distributor.disk, &transfer.id).await;
         drop(guard);
         match result {
             Ok(true) if transfer.get_chunk_count() == count_chunks(&transfer.id) => {

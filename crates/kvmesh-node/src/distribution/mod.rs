@@ -21,7 +21,7 @@ use bytes::Bytes;
 use kvmesh_core::digest::Digest;
 use kvmesh_core::file::FileId;
 use kvmesh_core::identity::NodeId;
-use kvmesh_platform::retry_until_success;
+use kvmesh_platform::{DiskScheduler, retry_until_success};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -103,6 +103,7 @@ impl Transfer {
 
 struct Distributor {
     env: Arc<Environment>,
+    disk: Arc<DiskScheduler>,
     transfers: Mutex<BTreeMap<Digest, Arc<Transfer>>>,
     /// Keeps a write from recreating a deleted file.
     write_lock: tokio::sync::Mutex<()>,
@@ -118,6 +119,11 @@ impl Files {
     pub(crate) fn start(env: Arc<Environment>) -> Self {
         let distributor = Arc::new(Distributor {
             budget: airtime::AirtimeBudget::new(env.clone()),
+            // With sharing off, the times of packets must not show that a prompt has deferred a chunk.
+            disk: match env.policy.uses_peers {
+                true => env.platform.disk.clone(),
+                false => env.platform.disk.create_sibling().into(),
+            },
             env,
             transfers: Mutex::default(),
             write_lock: Default::default(),
@@ -237,7 +243,8 @@ impl Distributor {
     }
 
     async fn check_space(&self, transfer: &Transfer) -> Result<(), AddError> {
-        match storage::count_missing_bytes(&self.env.store, &transfer.id).await? {
+        let cache_bytes = self.env.store.get_used_bytes();
+        match storage::count_missing_bytes(&*self.disk, &transfer.id, cache_bytes).await? {
             0 => Ok(()),
             missing_bytes => Err(AddError::NoSpace { missing_bytes }),
         }
@@ -248,7 +255,7 @@ impl Distributor {
         if transfer.removal.is_cancelled() {
             return Ok(());
         }
-        storage::write_chunk(self.env.store.disk(), &transfer.id, chunk).await?;
+        storage::write_chunk(&*self.disk, &transfer.id, chunk).await?;
         if chunk.index == transfer.get_chunk_count() {
             // Neighbors may have searched in vain since the previous chunk.
             if self.set_state(transfer, FileState::Downloading) {
@@ -261,7 +268,7 @@ impl Distributor {
 
     /// Reads a chunk of the verified prefix. If it is damaged, the prefix ends there until its repair.
     async fn read_held_chunk(&self, transfer: &Transfer, index: u64) -> Option<VerifiedChunk> {
-        let read_chunk = || storage::read_chunk(self.env.store.disk(), &transfer.id, index);
+        let read_chunk = || storage::read_chunk(&*self.disk, &transfer.id, index);
         // One failed read is not worth verifying the rest of the file again.
         let chunk = match read_chunk().await {
             None => read_chunk().await,
@@ -290,7 +297,7 @@ impl Distributor {
             retry_until_success("delete the files of earlier rollouts", || async {
                 let _guard = self.write_lock.lock().await;
                 let is_required = |hash: &_| self.get_transfer(hash).is_some();
-                storage::delete_other_files(self.env.store.disk(), is_required).await
+                storage::delete_other_files(&*self.disk, is_required).await
             })
             .await;
         }

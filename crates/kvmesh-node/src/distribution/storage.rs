@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kvmesh_core::digest::Digest;
 use kvmesh_core::file::{FILE_DIRECTORY, FileId};
 use kvmesh_platform::Disk;
-use kvmesh_store::{MAX_RESERVE_BYTES, Store};
+use kvmesh_store::MAX_RESERVE_BYTES;
 
 use super::chunk::{ChunkLayout, VerifiedChunk, verify_chunk};
 
@@ -61,16 +61,20 @@ async fn get_stored_bytes(disk: &dyn Disk, id: &FileId) -> io::Result<u64> {
     Ok(entry.map_or(0, |entry| entry.size_bytes))
 }
 
-/// Returns how much space the rest of the file lacks, if the whole cache were evicted.
-pub async fn count_missing_bytes(store: &Store, id: &FileId) -> io::Result<u64> {
-    let Some(free_bytes) = store.disk().count_free_bytes(FILE_DIRECTORY).await? else {
+/// Returns how much space the rest of the file lacks, if all `cache_bytes` were evicted.
+pub async fn count_missing_bytes(
+    disk: &dyn Disk,
+    id: &FileId,
+    cache_bytes: u64,
+) -> io::Result<u64> {
+    let Some(free_bytes) = disk.count_free_bytes(FILE_DIRECTORY).await? else {
         return Ok(0);
     };
-    let remaining_bytes = (id.size_bytes).saturating_sub(get_stored_bytes(store.disk(), id).await?);
+    let remaining_bytes = (id.size_bytes).saturating_sub(get_stored_bytes(disk, id).await?);
     if remaining_bytes == 0 {
         return Ok(0);
     }
-    let usable_bytes = free_bytes.saturating_add(store.get_used_bytes());
+    let usable_bytes = free_bytes.saturating_add(cache_bytes);
     let missing_bytes =
         (remaining_bytes.saturating_add(MAX_RESERVE_BYTES)).saturating_sub(usable_bytes);
     Ok(missing_bytes.max(MIN_FREE_BYTES.saturating_sub(free_bytes)))

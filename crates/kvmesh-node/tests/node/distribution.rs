@@ -327,3 +327,49 @@ fn chunks_yield_to_the_fetch_of_a_prompt() {
         "{actual_ttft_s} s against {idle_ttft_s} s"
     );
 }
+
+#[test]
+fn prompts_do_not_delay_the_chunks_of_a_box_with_sharing_off() {
+    let measure_duration = |has_prompts: bool| {
+        run_simulation(async {
+            let settings = Settings {
+                policy: Policy::LOCAL_PRECOMPUTE,
+                ..Settings::default()
+            };
+            let (mesh, file) = (TestMesh::start(2, settings).await, TestFile::new(1_000_000));
+            let disks = (mesh.nodes.iter().map(|node| node.store().disk())).filter(|_| has_prompts);
+            let _deferrals = Vec::from_iter(disks.map(|disk| disk.defer_queued_operations()));
+            let start_time = Instant::now();
+            file.add_to_mesh(&mesh, 1.0).await;
+            file.wait_until_complete(&mesh, 0..2).await;
+            start_time.elapsed()
+        })
+    };
+    assert_eq!(measure_duration(true), measure_duration(false));
+}
+
+#[test]
+fn cache_shrinks_to_make_space_for_a_file() {
+    run_simulation(async {
+        let settings = Settings {
+            cache_budget_bytes: 1_000_000_000,
+            is_compact: false,
+            ..Settings::default()
+        };
+        let mut mesh = TestMesh::start(1, settings).await;
+        let disk = mesh.network.get_disk(0);
+        disk.set_reported_size(MAX_RESERVE_BYTES + 42_000_000);
+        mesh.restart_node(0).await;
+        let (store, file) = (mesh.nodes[0].store(), TestFile::new(40_000_000));
+        mesh.ask(0, create_marked_request(&create_text("garden", 2000)))
+            .await;
+        sleep_seconds(60).await;
+        let budget_bytes = store.get_budget_bytes();
+        // The file fits only because the cache's blocks can be evicted.
+        assert!(store.get_used_bytes() > 4_000_000);
+        file.add_to_mesh(&mesh, 1.0).await;
+        file.wait_until_complete(&mesh, [0]).await;
+        sleep_seconds(20).await;
+        assert!(store.get_budget_bytes() < budget_bytes - 25_000_000);
+    });
+}
