@@ -16,7 +16,9 @@ use serde_json::{Value, json};
 
 use crate::common::TIMEOUT;
 use crate::common::tiny_model::TinyModel;
-use crate::harness::{ANSWER_TOKENS, CHAT_PATH, TestBox, create_text, run_future, wait_until};
+use crate::harness::{
+    ANSWER_TOKENS, CHAT_PATH, TestBox, create_chat_request, create_text, run_future, wait_until,
+};
 
 const BUDGET_KEY: &str = "cache.budget_bytes";
 const LOG_FILE_NAME: &str = "kvmesh.log";
@@ -294,6 +296,48 @@ fn context_that_is_too_short_for_a_published_template_is_not_adopted() {
     let body = json!({"model": "house", "messages": [{"role": "user", "content": "Hello"}], "max_tokens": 1});
     assert_eq!(building.boxes[0].post_json(CHAT_PATH, &body).status, 200);
     building.wait_for_state("paused_by_failures");
+}
+
+#[test]
+fn context_that_is_too_short_for_a_client_profile_is_not_adopted() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("tiny.gguf");
+    TinyModel::new(1).write_file(&path);
+    let building = Building::start(1, |_, config| {
+        (config.model.path, config.lab.stand_in) = (Some(path.clone()), None);
+    });
+    let (test_box, key_option) = (&building.boxes[0], &building.key_option);
+    test_box.publish_text("rules", &[key_option, "--accept-members"]);
+    let [first_path, second_path] = ["lamp", "fan"].map(|device| {
+        let text = format!("{}\n\n{device}", create_text("rule", 40));
+        test_box.write_file(device, &create_chat_request(&text, "Hello").to_string())
+    });
+    let options = [
+        &first_path,
+        &second_path,
+        "--distinct-homes",
+        "--yes",
+        key_option,
+    ];
+    test_box.run_json_command(&[&["client", "publish", "voice"], &options[..]].concat());
+    building.run_rollout(&["config", "model.context_tokens=256"]);
+    let status = wait_for_report(test_box, "/rollouts/0/phase/failed", "unusable_template");
+    assert!(
+        status["rollouts"]["notes"].to_string().contains("voice"),
+        "{status}"
+    );
+}
+
+#[test]
+fn calibration_travels_with_its_model_and_a_resident_may_decline_both() {
+    let building = Building::start(3, |index, config| config.model.follow_rollouts = index != 1);
+    let path = building.write_model("tiny.gguf", TinyModel::new(1));
+    building.boxes[0].run_json_command(&["model", "calibrate", &path, "--thread-count=1"]);
+    building.run_rollout(&["model", &path, "--airtime-percent=100"]);
+    let status = wait_for_report(&building.boxes[2], "/model_name", "tiny");
+    assert_eq!(status["uncoded_state_reason"], Value::Null);
+    assert_eq!(building.wait_for_state("finished")["done_count"], 2);
+    building.boxes[1].check_answer("rules", "question", false);
 }
 
 #[test]
