@@ -104,6 +104,7 @@ class Audit:
                 "model.path": str(self.options.old_model.absolute()),
                 "model.thread_count": 1,
                 "model.context_tokens": 4096,
+                "lab.throttle_tokens_per_s": 43,
             }
             node.directory.mkdir()
             node.config_path.write_text("".join(f"{key} = {json.dumps(value)}\n" for key, value in settings.items()))
@@ -191,6 +192,10 @@ class Audit:
             ):
                 delay_s = result.ended_at - result.started_at
                 self.findings.add_trial("answered", bool(result.response), str(result), delay_s)
+        fetched_count = sum(
+            bool(result.response and result.response["kvmesh"]["fetched_tokens"]) for result in self.results
+        )
+        print(f"{fetched_count} answers used fetched state")
         fingerprints = {get_answer(result.response)[0] for result in self.results if result.response}
         self.findings.add_trial("both_models_answered", len(fingerprints) == len(references), str(fingerprints))
 

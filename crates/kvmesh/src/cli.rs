@@ -12,6 +12,7 @@ use crate::client::{ClientOptions, UnconfirmedError};
 use crate::commands::{ask, certificate, config, dashboard, doctor, model, reset, status};
 use crate::home_directory::expand_home_directory;
 use crate::operator;
+use crate::rollout::health_check::run_requested_check;
 use crate::serve::{Customization, ServeOptions, run_server};
 use crate::terminal::Output;
 use crate::viewer::ViewerOptions;
@@ -69,6 +70,7 @@ pub fn run_main_from(
     arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>,
     customization: Customization,
 ) -> ExitCode {
+    run_requested_check();
     let CommandLine { command, output } =
         parse_command_line(arguments.into_iter().map(Into::into).collect());
     let result = tokio::runtime::Builder::new_current_thread()

@@ -33,7 +33,6 @@ use crate::data_directory::{DirectoryLock, Endpoint, ModelFile, OPERATOR_PATH};
 use crate::http_server::{HttpServer, serve_connections};
 use crate::operator::{enrol_from_image, load_join_addresses};
 use crate::restart::{Restarter, take_inherited_listener};
-use crate::rollout::health_check::{CHECK_VARIABLE, run_in_child};
 use crate::rollout::status::SharedStatus;
 use crate::rollout::{Driver, Startup};
 use crate::state_format::load_default_state_format;
@@ -127,9 +126,6 @@ pub async fn run_server(
         .log_internal_errors(false)
         .with_max_level(options.log_level)
         .try_init();
-    if let Ok(config_text) = std::env::var(CHECK_VARIABLE) {
-        run_in_child(&config_text);
-    }
     let restarter = Restarter::new();
     let mut config = options.clone().into_config()?;
     let lock = DirectoryLock::acquire(&config.data_directory)?;

@@ -20,7 +20,7 @@ use crate::commands::status::push_rollout_rows;
 use crate::config::Config;
 use crate::file_upload::{AddOptions, add_files, upload_file};
 use crate::model::list_input_files;
-use crate::rollout::health_check::load_and_answer;
+use crate::rollout::health_check::check_in_child;
 use crate::rollout::settings::{SETTING_KEYS, apply_setting, check_key, read_settings};
 use crate::rollout::status::describe_target;
 use crate::terminal::{Output, Rows, run_with_progress, sanitize_text};
@@ -310,14 +310,15 @@ fn inspect_file(path: &Path) -> anyhow::Result<RolloutFile> {
 
 /// Saves the building a day of airtime for a file that no box could use.
 fn check_model(config: &Config, has_calibration: bool) -> anyhow::Result<()> {
-    let model = run_with_progress("Checking the model", || load_and_answer(config))
+    let program_path = std::env::current_exe()?;
+    let uncoded_state_reason = run_with_progress("Checking the model", || check_in_child(&program_path, config))
         .context("nothing was changed, because the model fails on this computer (--skip-check omits this check)")?;
-    match model.info.uncoded_state_reason {
+    match uncoded_state_reason {
         Some(reason) if has_calibration => bail!(
             "nothing was changed, because the calibration is unusable: {reason}; run `kvmesh model calibrate`, or delete it"
         ),
         Some(reason) => eprintln!(
-            "warning: the model's state will take about four times the flash and airtime: {reason}"
+            "warning: the model's state will take about three times the flash and airtime: {reason}"
         ),
         None => {}
     }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use kvmesh_engine::{Message, Model, Prompt, Role, generate_uncached};
+use kvmesh_engine::{Message, Prompt, Role, generate_uncached};
 use kvmesh_llama::LoadError;
 use kvmesh_log::rollouts::FailureCause;
 use rustix::process::{Signal, set_parent_process_death_signal};
@@ -14,14 +14,16 @@ use super::state::Failure;
 use crate::config::Config;
 use crate::model::load_model;
 
-/// Has the configuration to check. With it, `serve` only runs [`run_in_child`].
-pub const CHECK_VARIABLE: &str = "KVMESH_CHECK_CONFIG";
+/// Has the configuration to check. With it, the program ignores its arguments.
+const CHECK_VARIABLE: &str = "KVMESH_CHECK_CONFIG";
 /// Reading and probing a large model from an SD card takes minutes.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(900);
 const ANSWER_TOKENS: usize = 4;
 
-/// Returns the model once it has answered a prompt.
-pub fn load_and_answer(config: &Config) -> Result<Model, Failure> {
+/// Why the model's state is not coded, if it passes the check.
+type CheckResult = Result<Option<String>, Failure>;
+
+fn load_and_answer(config: &Config) -> CheckResult {
     let mut model = load_model(config).map_err(classify_load_error)?;
     let prompt = Prompt::Chat {
         messages: vec![Message::new(Role::User, "Hello")],
@@ -33,7 +35,7 @@ pub fn load_and_answer(config: &Config) -> Result<Model, Failure> {
             Failure::new(FailureCause::InvalidModel, message)
         },
     )?;
-    Ok(model)
+    Ok(model.info.uncoded_state_reason)
 }
 
 pub fn classify_load_error(error: anyhow::Error) -> Failure {
@@ -46,13 +48,15 @@ pub fn classify_load_error(error: anyhow::Error) -> Failure {
 }
 
 /// Runs this process's command line again, for the check alone. Blocks until that has ended.
-pub fn check_in_child(program_path: &Path, config: &Config) -> Result<(), Failure> {
+pub fn check_in_child(program_path: &Path, config: &Config) -> CheckResult {
     let mut config = config.clone();
     config.http.api_key = None;
     let run_child = || {
         let output = Command::new(program_path)
             .args(std::env::args_os().skip(1))
             .env(CHECK_VARIABLE, config.to_toml()?)
+            // llama.cpp would attach a debugger.
+            .env("GGML_NO_BACKTRACE", "1")
             .stdin(Stdio::null())
             .stderr(Stdio::inherit())
             .output()?;
@@ -74,13 +78,16 @@ pub fn check_in_child(program_path: &Path, config: &Config) -> Result<(), Failur
     })
 }
 
-/// Prints the result for [`check_in_child`], and exits.
-pub fn run_in_child(config_text: &str) -> ! {
-    fn exit_with_result(result: Result<(), Failure>) -> ! {
+/// In the child of [`check_in_child`], prints the result and exits. Returns in any other process.
+pub fn run_requested_check() {
+    fn exit_with_result(result: CheckResult) -> ! {
         println!("\n{}", serde_json::json!(result));
         // Exit handlers could wait for a thread that hangs.
         signal_hook::low_level::exit(0)
     }
+    let Ok(config_text) = std::env::var(CHECK_VARIABLE) else {
+        return;
+    };
     // Without these, the check still works.
     let _ = set_parent_process_death_signal(Some(Signal::KILL));
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
@@ -90,12 +97,12 @@ pub fn run_in_child(config_text: &str) -> ! {
         exit_with_result(Err(Failure::new(FailureCause::Timeout, message)))
     });
     exit_with_result(
-        Config::parse(config_text)
+        Config::parse(&config_text)
             .map_err(|error| Failure::new(FailureCause::InvalidSettings, error))
             .and_then(|mut config| {
                 // A delay needs the runtime's timer, and proves nothing.
                 (config.lab.throttle_tokens_per_s, config.lab.engine_profile) = (None, None);
-                load_and_answer(&config).map(drop)
+                load_and_answer(&config)
             }),
     )
 }

@@ -29,7 +29,7 @@ pub struct TinyModel {
 }
 
 impl TinyModel {
-    pub fn new(seed: u64) -> Self {
+    pub const fn new(seed: u64) -> Self {
         Self {
             seed,
             layer_count: 2,

@@ -22,6 +22,12 @@ use crate::harness::{
 
 const BUDGET_KEY: &str = "cache.budget_bytes";
 const LOG_FILE_NAME: &str = "kvmesh.log";
+/// llama.cpp aborts at more than 512 layers.
+const ABORTING_MODEL: TinyModel = TinyModel {
+    layer_count: 513,
+    head_count: 1,
+    ..TinyModel::new(1)
+};
 
 struct Building {
     boxes: Vec<TestBox>,
@@ -346,6 +352,7 @@ fn bad_input_changes_nothing() {
     let test_box = &building.boxes[0];
     let text_path = test_box.write_file("text.gguf", "no model");
     let model_path = building.write_model("tiny.gguf", TinyModel::new(1));
+    let aborting_path = building.write_model("aborting.gguf", ABORTING_MODEL);
     test_box.write_file("tiny.gguf.calibration", "no calibration");
     for (arguments, expected_message) in [
         (
@@ -374,6 +381,10 @@ fn bad_input_changes_nothing() {
         ),
         (&["model", "/"], "is not a file"),
         (&["model", &text_path], "the model fails on this computer"),
+        (
+            &["model", &aborting_path],
+            "the model fails on this computer",
+        ),
         (&["model", &model_path], "the calibration is unusable"),
         (
             &["model", &model_path, "--pause-percent=0"],
@@ -408,12 +419,6 @@ fn unusable_model_stops_at_the_first_wave_and_leaves_its_boxes_working() {
         context_tokens: CONTEXT_TOKENS,
         seed: 1,
     };
-    // llama.cpp aborts at more than 512 layers.
-    let aborting_model = TinyModel {
-        layer_count: 513,
-        head_count: 1,
-        ..TinyModel::new(1)
-    };
     for (path, cause) in [
         (truncated_path, "invalid_model"),
         (
@@ -421,7 +426,7 @@ fn unusable_model_stops_at_the_first_wave_and_leaves_its_boxes_working() {
             "insufficient_memory",
         ),
         (
-            building.write_model("aborting.gguf", aborting_model),
+            building.write_model("aborting.gguf", ABORTING_MODEL),
             "crashed",
         ),
     ] {
