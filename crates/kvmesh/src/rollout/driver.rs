@@ -28,10 +28,11 @@ const MAX_START_COUNT: u32 = 5;
 /// The limits of [`Driver::get_idle_time`].
 const MIN_IDLE_TIME: Duration = Duration::from_secs(1);
 const MAX_IDLE_TIME: Duration = Duration::from_secs(120);
-/// A box that is never idle switches after this many idle times.
-const MAX_DEFERRAL_FACTOR: u32 = 10;
+/// After this many idle times, any gap between requests suffices. After as many again, the box stops
+/// accepting requests until its answers have ended.
+const DEFERRAL_FACTOR: u32 = 10;
 /// Other boxes wait for the first wave's reports for this many of their idle times.
-const REPORT_TIMEOUT_FACTOR: u32 = 3 * MAX_DEFERRAL_FACTOR;
+const REPORT_TIMEOUT_FACTOR: u32 = 3 * DEFERRAL_FACTOR;
 const MIN_REPORT_TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Fails if a new process would not start, as with a configuration file that has become invalid.
@@ -197,9 +198,15 @@ impl Driver {
             true => now,
             false => now + draw_secret_delay(idle_time),
         });
-        let is_idle = !is_sharing
-            || self.shutdown.get_idle_duration() >= idle_time
-            || now - due_time >= idle_time * MAX_DEFERRAL_FACTOR;
+        // A drain makes short prompts wait behind a long answer, so the box first waits for a gap.
+        let deferral_count = (now.saturating_duration_since(due_time))
+            .div_duration_f64(idle_time * DEFERRAL_FACTOR) as u32;
+        let idle_duration = self.shutdown.get_idle_duration();
+        let is_idle = match deferral_count + u32::from(!is_sharing) {
+            0 => idle_duration >= idle_time,
+            1 => !idle_duration.is_zero(),
+            _ => true,
+        };
         if !(is_idle && now >= due_time + MIN_IDLE_TIME && is_still_running(mesh, view).await) {
             return (report, false);
         }

@@ -1,6 +1,8 @@
 //! `kvmesh rollout`, with tiny real models.
 
 use std::collections::BTreeMap;
+use std::io::Write;
+use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -236,6 +238,24 @@ fn box_with_sharing_off_finishes_its_answer_before_it_switches() {
     while count_log_lines(test_box, "trying the config") == 0 {
         test_box.check_answer("rules", "question", false);
     }
+}
+
+#[test]
+fn busy_box_keeps_accepting_requests_until_a_gap() {
+    let building = Building::start(1, |_, _| {});
+    let test_box = &building.boxes[0];
+    let mut stream = TcpStream::connect(test_box.url.trim_start_matches("http://")).unwrap();
+    write!(
+        stream,
+        "POST {CHAT_PATH} HTTP/1.1\r\nContent-Length: 2\r\n\r\n{{"
+    )
+    .unwrap();
+    building.run_rollout(&["config", "http.queue_capacity=9", "--accept-members"]);
+    // Between the ends of the first and the second deferral.
+    std::thread::sleep(Duration::from_secs(12));
+    assert_eq!(count_log_lines(test_box, "restarting"), 0);
+    drop(stream);
+    wait_for_report(test_box, "/rollouts/0/phase", "done");
 }
 
 #[test]
