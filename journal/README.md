@@ -43,6 +43,7 @@ Each file records one design decision: the problem, every option with its number
 - [A fixed quorum confirms changes](quorum.md)
 - [Zones and gateways](zones.md)
 - [Rollouts: waves, and the switch on a box](rollouts.md)
+- [Distributing a rollout's files](rollout-distribution.md)
 - [Editing a template from two computers](template-history.md)
 - [A quorum read after a start, a pause or an outage](quorum-reads.md), which replaced [the template check](template-freshness.md)
 - [Congestion after a template edit](template-edit-congestion.md)

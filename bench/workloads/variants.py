@@ -105,7 +105,9 @@ def add_rollout_with_failures(workload: Workload, spared_nodes: set[int]) -> Non
     workload.add_event("rollout", 0, node=0, size_mb=ROLLOUT_SIZE_MB)
     candidates = [node for node in range(1, workload.node_count) if node not in spared_nodes]
     for node in workload.rng.sample(candidates, workload.node_count // 5):
-        workload.add_fault(workload.rng.uniform(0, ROLLOUT_ROOFLINE_S), workload.rng.choice(["kill", "power_off"]), [node])
+        workload.add_fault(
+            workload.rng.uniform(0, ROLLOUT_ROOFLINE_S), workload.rng.choice(["kill", "power_off"]), [node]
+        )
 
 
 def build_rollout(seed: int, topology: str) -> Workload:
@@ -117,7 +119,9 @@ def build_rollout(seed: int, topology: str) -> Workload:
 
 def build_rollout_zones(seed: int, _topology: str) -> Workload:
     """The same in three zones. The second gateway of each fails too."""
-    workload = Workload("rollout-zones", seed, "estate", node_count=1500, duration_s=ROLLOUT_DURATION_S, history_per_node=0)
+    workload = Workload(
+        "rollout-zones", seed, "estate", node_count=1500, duration_s=ROLLOUT_DURATION_S, history_per_node=0
+    )
     add_rollout_with_failures(workload, set(range(0, 1500, 250)))
     workload.add_fault(ROLLOUT_ROOFLINE_S / 2, "power_off", [250, 750, 1250])
     return workload

@@ -1,0 +1,59 @@
+# Distributing a rollout's files
+
+All figures are from the simulator, with links of 2 to 8 Mbps and 2 % loss. "Domain" is the time for which the busiest radio waits for chunks, as the lab counts it: every frame with an end in its range.
+
+## Problem
+
+A model of 380 MB had to be carried to each box. Sent from one box to each of 600, it would cross about ten hops each time, and the origin's domain would need 600 × 470 s: a month at a tenth of the airtime.
+
+## Roofline
+
+Each box must receive one copy, at best over a link of 7.4 Mbps with 200 µs per frame: 24.7 s for 20 MB. Broadcast is not allowed.
+
+| Bound | Downloads that an inner radio of `building` waits for | 20 MB at 10 % | 380 MB |
+| --- | ---: | ---: | ---: |
+| The target's: the radios in its range | 26 | 6,430 s | 34 h |
+| With both ends of each frame, as in the link model | 34 | 8,400 s | 44 h |
+
+The first row omits the uploads of those 26 radios to boxes outside the range. A frame between adjacent boxes occupies 34 radios, so no unicast protocol averages fewer.
+
+## Design
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| What a box records | A bitmap of chunks; nothing | Nothing. Chunks come in order, and one is present if it passes verification. One loop then resumes and repairs, and no order of lost writes can mislead it. The price is one read of the file at each start |
+| Proofs | A list of hashes, fetched first; a bao tree; a bao slice per chunk | The slice, stored as it came in a second file (0.6 %). Serving is two reads, and memory is a few chunks. Only the command builds the tree, with 0.5 MB per GB |
+| The file on flash | A file per chunk; range writes in place | In place, because the engine maps one file, and joining chunks would double the space and the writes |
+| Who has a chunk | Advertising each chunk; asking | Asking. A box remembers up to three sources, and selects them again every 16 chunks. It announces itself to its neighbors only when it starts or resumes, which ends their backoff |
+| Cycles among sources | Depths in a tree; the order of events | A box selects sources before it stores a chunk, so whoever has that chunk is not downstream of it |
+| The operator's upload, and USB | A path that the server reads; chunks over HTTP | The same chunks over HTTP, for both. The signed hash authorizes them, the service needs no access to the drive, and a repeated command resumes |
+| Zones | The command uploads to each; gateways pull | Gateways pull, so a zone that is added later gets the file too |
+| The pace | The background pacer's budget; a budget of its own | Its own. The pacer also limits packets, to 0.36 a second per box, and a chunk has 116 |
+| A slow link | Charged in full; charged like the box's best links, up to 3 times | The latter. The pipeline runs at the pace of its slowest cut, such as the gap between two buildings |
+| Prompts | Priorities in the transport; yielding at both ends | A box neither requests nor serves a chunk while it transfers blocks, and the transport's congestion signal delays requests. With sharing off, prompts defer no disk operation of a chunk, so packets reveal none |
+
+A box waits `downloads on its channel × a chunk's time / share` between chunks. The chunk's time is the shortest of the last 16, because contention only lengthens a transfer.
+
+## Steps
+
+600 boxes, seed 1, one run each. 4 MB are 31 chunks, and their first bound is 1,290 s. Commits are named by subject.
+
+| Step | Boxes with the file after 2,790 s | The last | Domain per chunk |
+| --- | ---: | ---: | ---: |
+| A holder sends a requested chunk as soon as it has it; the pacer's count of radios (`Distribute a rollout's files…`) | 391 | | |
+| The requester asks again; the shortest time is charged (`Ask a source again…`) | 400 | | |
+| One channel only if six of eight landmarks are near (`Count the whole mesh…`) | 600 | 2,449 s | 8.1 s |
+| The same, asking ten times as often, which is close to the first row's protocol | 600 | 2,434 s | 8.3 s |
+| Sources selected every 16 chunks instead of 128, one source | 600 | 2,430 s | 7.7 s |
+| Up to three sources in turn (`Alternate among…`) | 600 | 2,234 s | 7.6 s |
+| The same, with sources up to 25 % slower than the best instead of 12 % | 600 | 2,144 s | 8.0 s |
+| The same, selected every second chunk, for 70 % more control packets | 600 | 2,185 s | 7.2 s |
+
+Those runs assumed 34 downloads per channel. With 20 MB, that took 10,236 s at a domain of 11.2 %, and 10,328 s at 10.3 % while a fifth of the boxes failed.
+The busiest radio hears about 41 downloads and not 34, because the sources form an irregular graph. The product assumes 42, so that it keeps its share there too.
+
+## Wrong guesses
+
+- **Contention.** A third of the boxes were 3 to 9 times too slow, and I blamed the waves in which pushed chunks cross a neighborhood. Replacing the push changed nothing.
+  Their intervals were constant: the pacer estimates the radios in range from the share of near landmarks, and gave them 100 to 300. Asking again stayed, because a holder then keeps no waiting streams.
+- **Several sources would even out the domains.** They gained 1 % of airtime. They stayed because one slow source no longer sets a box's pace, which gained 8 % of time.
