@@ -21,6 +21,7 @@ Unless a row has a measurement, its options were compared on paper.
 | Replacing the model | In the process; exit and rely on systemd; `exec` | `exec`. Every component holds the fingerprint and the tokenizer, and `exec` frees all memory and keeps the PID. The HTTP socket passes as standard input, so requests wait instead of being refused |
 | The health check | In the new process; in its child | A child, before the parent loads anything. A file with 513 layers aborts llama.cpp, and a box that was started by hand would stay down. It costs a second load: 2.2 of 4.5 s for granite on this machine |
 | A crash or power cut in the attempt | A failure; try again at the start; start the former model | The former model, and another attempt when idle, five in all. A building's power cut would otherwise pause the rollout. Only the environment of the `exec` requests an attempt, so a copy of the disk cannot |
+| A model that crashes a later start | Count the starts; check every start in a child; check after an unfinished one | The last. A count cannot tell a crash from a power cut, and a check at every start doubles the outage after one. Without any, the box would never act on a rollback |
 | A resident's choice | A list of locked keys; any key in the file | Any key in the file, so `config set` needs no further step. The package's file has `model.path`, so the model has a switch of its own |
 | Privacy settings | Allow the safer value; allow none | None. The rollback of `sharing = false` would turn sharing on. The box checks the list, not only the command |
 | A second `rollback` | Undoes the first, as for templates; repeats it | Repeats it. An unconfirmed command must be repeated, and would then restore the bad model |
@@ -30,16 +31,16 @@ A box switches only while it is current, so one that has missed a pause or a rol
 ## Measurements
 
 `python3 -m bench audit rollout`: six processes on three busy cores, debug build, ext4 images, SmolLM2-135M and granite-4.0-350m, one request per box every 10 s, and all of the loopback's airtime.
-Five boxes each get a fault in one phase: download or wait, drain, check, load, and first requests. One run:
+Five boxes each get a fault in one phase: download or wait, drain, check, load, and first requests. The second run had a request every 5 s, and 43 tokens/s. Time until all six have the model:
 
-| Move | Fault | Time until all six have it |
-| --- | --- | ---: |
-| To granite, with 246 MB to distribute | Power loss | 139 s |
-| Back | Kill | 36 s |
-| To granite, whose file the boxes have kept | Kill | 43 s |
-| Back | Power loss | 42 s |
+| Move | Fault | First run | Second run |
+| --- | --- | ---: | ---: |
+| To granite, with 246 MB to distribute | Power loss | 139 s | 151 s |
+| Back | Kill | 36 s | 115 s |
+| To granite, whose file the boxes have kept | Kill | 43 s | 74 s |
+| Back | Power loss | 42 s | 75 s |
 
-All 153 answers were those of the model that they stated. No request failed outside a fault, and the longest took 3.4 s. All 20 restarts had the expected model.
+All 153 and 381 answers were those of the model that they stated, and 12 of the latter used fetched state. No request failed outside a fault, and the longest took 3.4 and 11 s. All 40 restarts had the expected model.
 
 Under systemd in a machine with 512 MB (`check_rollout` of `test-systemd.sh`), the kernel's out-of-memory killer ended the check, and the box kept answering. It then switched to another model with the same PID, and without a restart of the unit.
 
@@ -57,7 +58,7 @@ Under systemd in a machine with 512 MB (`check_rollout` of `test-systemd.sh`), t
 ## Limits
 
 - The spacing between boxes rests on an estimate of eight packets per member and record. It makes the switch of 600 boxes take four hours, against a day or more for the files.
-- The memory check is the start's estimate. A box that passes it, and later runs out of memory, restarts with the new model, and needs a rollback.
+- The memory check is the start's estimate. A box that passes it, and runs out of memory at a later prompt, restarts with the new model, and needs a rollback.
 - The check proves that a model answers, not that it answers well.
 - Failures pause only their own zone. Any member can publish a false one, which pauses a wave of up to four boxes; `resume --pause-percent` overrides that.
 - A box whose own model file is deleted cannot start once the rolled-out one is damaged.

@@ -92,9 +92,8 @@ impl Startup {
                 previous.model.default_temperature = config.model.default_temperature;
                 previous.model != config.model
             });
-            if changes_engine && config.lab.stand_in.is_none() {
-                let (program_path, config) = (self.program_path.clone(), config.clone());
-                run_blocking(move || check_in_child(&program_path, &config)).await?;
+            if changes_engine {
+                self.check_model(&config).await?;
             }
             let model = (self.load_verified_model(&config).await).map_err(classify_load_error)?;
             if let Some(prompt) = required_prompt {
@@ -127,6 +126,12 @@ impl Startup {
         };
         let [without_model, without_settings] = RolloutKind::ALL.map(remove_target);
         let mut tried_targets = vec![Targets::default()];
+        // A box that crashes at every start would never act on a rollback.
+        let state = (self.state.as_mut()).filter(|_| selected_targets != Targets::default());
+        let was_starting = state.map(|state| std::mem::replace(&mut state.is_starting, true));
+        if was_starting == Some(false) {
+            self.save_state().await;
+        }
         for targets in [selected_targets, without_settings, without_model] {
             if tried_targets.contains(&targets) {
                 continue;
@@ -134,6 +139,9 @@ impl Startup {
             let load = async {
                 let config = apply_targets(&self.base_config, &targets)?;
                 self.verify_targets(&targets).await?;
+                if was_starting == Some(true) {
+                    self.check_model(&config).await?;
+                }
                 anyhow::Ok((self.load_verified_model(&config).await?, config))
             };
             match load.await {
@@ -147,6 +155,14 @@ impl Startup {
         }
         let model = self.load_verified_model(&self.base_config).await?;
         Ok((model, self.base_config.clone()))
+    }
+
+    async fn check_model(&self, config: &Config) -> Result<(), Failure> {
+        if config.lab.stand_in.is_some() {
+            return Ok(());
+        }
+        let (program_path, config) = (self.program_path.clone(), config.clone());
+        run_blocking(move || check_in_child(&program_path, &config).map(drop)).await
     }
 
     async fn verify_targets(&self, targets: &Targets) -> anyhow::Result<()> {
@@ -176,14 +192,15 @@ impl Startup {
     /// Call once the node has started. Makes a successful attempt the box's selection.
     pub async fn commit_attempt(&mut self) {
         let Some(state) = &mut self.state else { return };
+        let is_changed = std::mem::take(&mut state.is_starting) || self.switched_kind.is_some();
         if let Some(kind) = self.switched_kind
             && let Some(attempt) = state.attempts[kind].take()
         {
             state.adopt_selection(kind, attempt.selection, &self.base_config);
             state.duration_s = self.load_time.as_secs() as u32;
-            if !self.save_state().await {
-                return;
-            }
+        }
+        if is_changed && !self.save_state().await {
+            return;
         }
         let data_directory = self.base_config.data_directory.clone();
         let targets = self.state.as_ref().map(SwitchState::get_targets);

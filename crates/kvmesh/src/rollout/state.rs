@@ -6,6 +6,7 @@ use std::ops::{Index, IndexMut};
 use kvmesh_core::identity::PublicKey;
 use kvmesh_log::EntryId;
 use kvmesh_log::rollouts::{FailureCause, RolloutKind, Target};
+use kvmesh_net::mesh::Credentials;
 use kvmesh_node::rollouts::RolloutView;
 use kvmesh_platform::os::open_disk;
 use kvmesh_platform::{Disk, HeaderOrder, StateFile};
@@ -49,6 +50,8 @@ pub struct SwitchState {
     operator: Option<PublicKey>,
     pub selections: PerKind<Option<Selection>>,
     pub attempts: PerKind<Option<Attempt>>,
+    /// Set while a start loads the selections. If it finds this set, they may have crashed the last one.
+    pub is_starting: bool,
     /// The duration of the latest switch.
     pub duration_s: u32,
     /// For the box's page, oldest first.
@@ -181,7 +184,9 @@ pub fn apply_targets(base_config: &Config, targets: &Targets) -> anyhow::Result<
 
 /// Returns the configuration of the box's next start.
 pub async fn load_effective_config(base_config: &Config) -> anyhow::Result<Config> {
-    let state = SwitchState::load(&open_disk(&base_config.data_directory), None).await?;
+    let disk = open_disk(&base_config.data_directory);
+    let credentials = Credentials::load(&disk).await.ok().flatten();
+    let state = SwitchState::load(&disk, credentials.as_ref().map(Credentials::operator)).await?;
     apply_targets(base_config, &state.get_targets())
 }
 

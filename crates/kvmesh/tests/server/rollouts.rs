@@ -5,7 +5,7 @@ use std::io::Write;
 use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Child, Command};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
@@ -13,7 +13,8 @@ use kvmesh::config::Config;
 use kvmesh::data_directory::Endpoint;
 use kvmesh_core::file::{FILE_DIRECTORY, FileId};
 use kvmesh_engine::{Message, Prompt, Role, generate_uncached};
-use rustix::process::Signal;
+use rustix::fs::{Mode, OFlags};
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::common::TIMEOUT;
@@ -81,10 +82,14 @@ impl Building {
 }
 
 fn start_with_log(test_box: &mut TestBox) {
+    test_box.start_command(create_logging_command(test_box));
+}
+
+fn create_logging_command(test_box: &TestBox) -> Command {
     let mut command = test_box.create_command(&["serve"]);
     let log = std::fs::File::create(test_box.directory.path().join(LOG_FILE_NAME));
     command.stderr(log.unwrap());
-    test_box.start_command(command);
+    command
 }
 
 /// Since the last [`start_with_log`].
@@ -301,6 +306,50 @@ fn damaged_model_is_downloaded_again_while_the_box_uses_its_own() {
     assert_eq!(count_log_lines(test_box, "tiny.gguf is damaged"), 1);
     wait_for_report(test_box, "/fingerprint", fingerprint);
     assert_eq!(count_log_lines(test_box, "serving stand-in"), 1);
+}
+
+#[test]
+fn model_that_crashes_a_later_start_is_given_up_at_the_next() {
+    let mut building = Building::start(1, |_, _| {});
+    let path = building.write_model("tiny.gguf", TinyModel::new(1));
+    building.run_rollout(&["model", &path, "--accept-members"]);
+    let test_box = &mut building.boxes[0];
+    wait_for_report(test_box, "/model_name", "tiny");
+    test_box.stop_process(Signal::TERM);
+    // Whichever process loads the model blocks at this file, and is killed there.
+    let directories = std::fs::read_dir(test_box.config.data_directory.join("rollout-models"));
+    let fifo_path =
+        (directories.unwrap().next().unwrap().unwrap().path()).join("tiny.gguf.calibration");
+    rustix::fs::mkfifoat(rustix::fs::CWD, &fifo_path, Mode::RWXU).unwrap();
+    let open_fifo = || {
+        let flags = OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        wait_until("the load blocks", || {
+            rustix::fs::open(&fifo_path, flags, Mode::empty()).ok()
+        })
+    };
+    let process = KillOnDrop(create_logging_command(test_box).spawn().unwrap());
+    let fifo = open_fifo();
+    drop((process, fifo));
+
+    let process = KillOnDrop(create_logging_command(test_box).spawn().unwrap());
+    let _fifo = open_fifo();
+    let tasks = std::fs::read_dir(format!("/proc/{}/task", process.0.id())).unwrap();
+    let child_id = tasks
+        .filter_map(|task| std::fs::read_to_string(task.ok()?.path().join("children")).ok())
+        .find_map(|text| Pid::from_raw(text.trim().parse().ok()?));
+    kill_process(child_id.expect("a child checks the model"), Signal::KILL).unwrap();
+    wait_until("the box serves its own model", || {
+        (count_log_lines(test_box, "serving stand-in") == 1).then_some(())
+    });
+}
+
+struct KillOnDrop(Child);
+
+impl Drop for KillOnDrop {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
 }
 
 #[test]
