@@ -26,7 +26,8 @@ def read_block_file(path: Path) -> bytes:
     try:
         key = (path.parent.parent / KEY_PATH).read_bytes()[KEY_OFFSET : KEY_OFFSET + Aead.KEY_SIZE]
         return Aead(key).decrypt(content.removeprefix(ENCRYPTED_MAGIC))
-    except (FileNotFoundError, CryptoError):
+    # ValueError is for a file that is shorter than its nonce and tag.
+    except (FileNotFoundError, CryptoError, ValueError):
         return b""
 
 
