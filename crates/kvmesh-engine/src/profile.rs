@@ -27,6 +27,12 @@ pub struct EngineProfile {
     /// See [`crate::ModelInfo::max_snapshot_tokens`]. A real model has its own limit.
     #[serde(default = "get_default_snapshot_tokens")]
     pub max_snapshot_tokens: usize,
+    /// See [`crate::ModelInfo::max_fetched_bytes`]. A real model has its own limit.
+    #[serde(default = "get_default_buffer_bytes")]
+    pub max_fetched_bytes: usize,
+    /// See [`crate::ModelInfo::max_unsaved_bytes`]. A real model has its own limit.
+    #[serde(default = "get_default_buffer_bytes")]
+    pub max_unsaved_bytes: usize,
     /// `None` makes reads free.
     pub flash_read_bytes_per_s: Option<f64>,
     /// Whether the next turn of a conversation can reuse the state of the last answer.
@@ -38,6 +44,10 @@ pub struct EngineProfile {
 
 fn get_default_snapshot_tokens() -> usize {
     MAX_SNAPSHOT_TOKENS
+}
+
+fn get_default_buffer_bytes() -> usize {
+    32 << 20
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -59,6 +69,8 @@ impl Default for EngineProfile {
             export_s_per_token: 0.0,
             snapshot_s_per_token: None,
             max_snapshot_tokens: MAX_SNAPSHOT_TOKENS,
+            max_fetched_bytes: get_default_buffer_bytes(),
+            max_unsaved_bytes: get_default_buffer_bytes(),
             flash_read_bytes_per_s: None,
             reuses_generated_state: true,
             reuses_whole_slices: false,
@@ -79,6 +91,18 @@ impl EngineProfile {
             ("import_s_per_token", self.import_s_per_token, 0.0, 100.0),
             ("export_s_per_token", self.export_s_per_token, 0.0, 100.0),
             ("snapshot_s_per_token", snapshot_time_s, 0.0, 100.0),
+            (
+                "max_fetched_bytes",
+                self.max_fetched_bytes as f64,
+                1e6,
+                1e12,
+            ),
+            (
+                "max_unsaved_bytes",
+                self.max_unsaved_bytes as f64,
+                1e6,
+                1e12,
+            ),
             ("flash_read_bytes_per_s", read_rate, 1e3, 1e12),
         ] {
             if !(min..=max).contains(&value) {

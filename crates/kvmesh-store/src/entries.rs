@@ -32,7 +32,7 @@ impl StoreState {
         let _guard = self.lock_file(&id.key).await;
         let previous_entry = self.get_entry(&id.key);
         if previous_entry.map_or(is_replacement, |entry| {
-            !(is_replacement || entry.is_suspended)
+            entry.is_staged || !(is_replacement || entry.is_suspended)
         }) {
             return Ok(());
         }
@@ -70,7 +70,7 @@ impl StoreState {
         Ok(())
     }
 
-    fn reserve_bytes(&self, size_bytes: u64) -> Result<(), StoreError> {
+    pub fn reserve_bytes(&self, size_bytes: u64) -> Result<(), StoreError> {
         let mut index = self.index.lock();
         let free_bytes = (self.config.budget_bytes).saturating_sub(index.count_occupied_bytes());
         if size_bytes > free_bytes {
@@ -128,11 +128,27 @@ impl StoreState {
     async fn read_content(&self, entry: &Entry, priority: ReadPriority) -> io::Result<Bytes> {
         let transfer_time = Duration::from_secs(entry.block.size_bytes / MIN_READ_BYTES_PER_S);
         let (disk, path) = (&self.platform.disk, self.get_path(entry.block.id));
-        (disk.read_with_timeout(&path, priority, READ_TIMEOUT.max(transfer_time))).await
+        let timeout = READ_TIMEOUT.max(transfer_time);
+        if entry.is_staged {
+            let staging_path = self.get_staging_path(entry.block.id);
+            match disk
+                .read_with_timeout(&staging_path, priority, timeout)
+                .await
+            {
+                // The file may have been renamed meanwhile.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => return result,
+            }
+        }
+        disk.read_with_timeout(&path, priority, timeout).await
     }
 
-    /// Returns the suspended entry, or `None` if `entry` is not current.
-    pub fn suspend_entry(&self, entry: &Entry) -> Option<Entry> {
+    /// Returns the suspended entry, or `None` if `entry` is not current. Removes a staged block.
+    pub fn suspend_entry(self: &Arc<Self>, entry: &Entry) -> Option<Entry> {
+        if entry.is_staged {
+            drop(self.remove_entry(*entry));
+            return None;
+        }
         let (mut index, key) = (self.index.lock(), entry.block.id.key);
         index.is_current(entry).then(|| {
             (self.platform.observer).record_event(Event::BlockRemoved { key });
@@ -183,12 +199,19 @@ impl StoreState {
             return None;
         }
         // A suspension has recorded the event already.
-        if !entry.is_suspended {
+        if !(entry.is_suspended || entry.is_staged) {
             (self.platform.observer).record_event(Event::BlockRemoved { key: id.key });
         }
         index.remove(&id.key);
         drop(index);
-        let deletion = remove_stale_file(self.clone(), self.get_path(id), entry.block.size_bytes);
+        let (store, size_bytes) = (self.clone(), entry.block.size_bytes);
+        let deletion = async move {
+            // A concurrent save may give a staged block's file its final name.
+            if entry.is_staged {
+                remove_stale_file(store.clone(), store.get_staging_path(id), size_bytes).await;
+            }
+            remove_stale_file(store.clone(), store.get_path(id), size_bytes).await;
+        };
         // Fails only at shutdown.
         Some(self.run_to_completion(deletion).map(drop))
     }
@@ -203,6 +226,7 @@ pub(crate) async fn remove_stale_file(store: Arc<StoreState>, path: String, size
         let block_path = store.get_path(entry.block.id);
         match path.strip_prefix(&block_path) {
             Some("") => return,
+            Some(TEMPORARY_SUFFIX) if entry.is_staged => return,
             Some(COPY_SUFFIX) if store.may_be_plaintext(&block_path) => {
                 return store.sweep_request.notify_one();
             }

@@ -17,6 +17,8 @@ pub(crate) struct Entry {
     /// A read failed without proof of damage, or the block is quarantined. It is a miss, but keeps
     /// its file and its bytes.
     pub is_suspended: bool,
+    /// The block is in its temporary file, and was never reported as saved.
+    pub is_staged: bool,
 }
 
 #[derive(Default)]
@@ -26,6 +28,7 @@ pub(crate) struct Index {
     edges: BTreeSet<(BlockKey, u16, BlockKey)>,
     /// Of `entries`. The planner looks up every advertised block.
     key_hashes: FxHashSet<KeyHash>,
+    staged_keys: BTreeSet<BlockKey>,
     stored_bytes: u64,
     /// Charged for saves in progress.
     pub reserved_bytes: u64,
@@ -87,6 +90,7 @@ impl Index {
             generation: self.next_generation,
             is_verified: false,
             is_suspended: false,
+            is_staged: false,
         };
         self.next_generation += 1;
         self.stored_bytes += block.size_bytes;
@@ -97,19 +101,34 @@ impl Index {
         entry
     }
 
-    /// Announces the block of `entry`, unless it is announced already or its file is gone.
+    /// The index must not have the key of `block`.
+    pub fn insert_staged(&mut self, block: StoredBlock) {
+        let entry = Entry {
+            is_staged: true,
+            ..self.insert(block)
+        };
+        self.entries.insert(block.id.key, entry);
+        self.staged_keys.insert(block.id.key);
+    }
+
+    /// In the order of their keys.
+    pub fn list_staged(&self) -> Vec<Entry> {
+        (self.staged_keys.iter().map(|key| self.entries[key])).collect()
+    }
+
+    /// Announces the block of `entry`, unless it is announced already, staged, or its file is gone.
     pub fn mark_verified(&mut self, entry: &Entry) {
         if let Some(current) = self.entries.get_mut(&entry.block.id.key)
             && current.generation == entry.generation
-            && !current.is_verified
+            && !(current.is_verified || current.is_staged)
         {
             current.is_verified = true;
             self.publish_change(StoreChange::Added(entry.block.id));
         }
     }
 
-    /// Retracts the announcement of `entry`, which must be current. The result has a new generation,
-    /// so that earlier reads cannot announce it.
+    /// Retracts the announcement of `entry`, which must be current and not staged. The result has a new
+    /// generation, so that earlier reads cannot announce it.
     pub fn set_suspended(&mut self, entry: &Entry, is_suspended: bool) -> Entry {
         self.remove(&entry.block.id.key);
         let entry = Entry {
@@ -127,6 +146,7 @@ impl Index {
         if !self.has_entry_with_hash(key.to_key_hash()) {
             self.key_hashes.remove(&key.to_key_hash());
         }
+        self.staged_keys.remove(key);
         self.stored_bytes -= entry.block.size_bytes;
         self.edges
             .remove(&(entry.block.id.parent, entry.block.id.token_count, *key));

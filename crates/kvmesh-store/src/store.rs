@@ -26,6 +26,12 @@ use crate::{StoreChange, StoreConfig, StoreError, StoredBlock, recovery};
 #[derive(Clone)]
 pub struct Store(Arc<StoreState>);
 
+enum WriteMode {
+    Save,
+    Replace,
+    Stage,
+}
+
 impl Store {
     /// Builds the index from file names and starts verifying the files in the background.
     /// Blocks can be read at once. Until the files can be listed, the store is empty and saves nothing.
@@ -190,30 +196,47 @@ impl Store {
         Some(block)
     }
 
-    /// Returns once the block is durable. Does nothing if `get` returns it.
+    /// Returns once the block is durable. Does nothing if `get` returns it, even if it is only staged.
     pub async fn save(&self, block: &VerifiedBlock) -> Result<(), StoreError> {
-        self.write_block(block, false).await
+        self.write_block(block, WriteMode::Save).await
+    }
+
+    /// Writes a shared block to a temporary file. It is then stored like any other, but neither
+    /// durable nor announced before [`Store::save_staged_blocks`]. A suspended block is saved at once.
+    pub async fn stage(&self, block: &VerifiedBlock) -> Result<(), StoreError> {
+        assert_eq!(block.id().scope, Scope::Shared);
+        self.write_block(block, WriteMode::Stage).await
+    }
+
+    pub fn list_staged_blocks(&self) -> Vec<StoredBlock> {
+        let entries = self.0.index.lock().list_staged();
+        entries.iter().map(|entry| entry.block).collect()
+    }
+
+    /// Returns once the staged blocks are durable. After an error, they are removed.
+    pub async fn save_staged_blocks(&self) -> io::Result<()> {
+        let shared = self.0.clone();
+        let operation = async move { shared.save_staged_blocks().await };
+        self.0.run_to_completion(operation).await?
     }
 
     /// Atomically overwrites the file of a stored block with `block`, which has another provenance.
-    /// Does nothing if the block is not stored. After a failure, the block stays stored.
+    /// Does nothing if the block is not saved. After a failure, the block stays stored.
     pub async fn replace(&self, block: &VerifiedBlock) -> Result<(), StoreError> {
-        self.write_block(block, true).await
+        self.write_block(block, WriteMode::Replace).await
     }
 
-    async fn write_block(
-        &self,
-        block: &VerifiedBlock,
-        is_replacement: bool,
-    ) -> Result<(), StoreError> {
+    async fn write_block(&self, block: &VerifiedBlock, mode: WriteMode) -> Result<(), StoreError> {
         let size_bytes = self.compute_size_bytes(block);
         let (shared, block) = (self.0.clone(), block.clone());
         let operation = async move {
             recovery::load_index(&shared).await?;
             recovery::retry_deletions(&shared).await;
-            shared
-                .commit_block(&block, size_bytes, is_replacement)
-                .await
+            match mode {
+                WriteMode::Save => shared.commit_block(&block, size_bytes, false).await,
+                WriteMode::Replace => shared.commit_block(&block, size_bytes, true).await,
+                WriteMode::Stage => shared.stage_block(&block, size_bytes).await,
+            }
         };
         self.0.run_to_completion(operation).await?
     }

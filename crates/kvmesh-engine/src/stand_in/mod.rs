@@ -30,9 +30,6 @@ use tokenizer::WordTokenizer;
 pub const MODEL_NAME: &str = "stand-in";
 pub const CONTEXT_TOKENS: usize = 8192;
 pub const STATE_BYTES_PER_TOKEN: usize = 4096;
-/// As on a box with 512 MB.
-const MAX_FETCHED_BYTES: usize = 32 << 20;
-const MAX_UNSAVED_BYTES: usize = 32 << 20;
 pub const CALIBRATED_PREFILL_TOKENS_PER_S: f64 = 256.0 / 6.0;
 pub const CALIBRATED_DECODE_TIME: Duration = Duration::from_millis(100);
 /// The length of an answer that no `max_tokens` limits.
@@ -157,8 +154,8 @@ pub fn load_model(config: StandInConfig) -> Model {
             padding_bytes_per_token: config.get_padding_bytes_per_token(),
             prefill_step_tokens: profile.prefill_step_tokens,
             max_snapshot_tokens: profile.max_snapshot_tokens,
-            max_fetched_bytes: MAX_FETCHED_BYTES,
-            max_unsaved_bytes: MAX_UNSAVED_BYTES,
+            max_fetched_bytes: profile.max_fetched_bytes,
+            max_unsaved_bytes: profile.max_unsaved_bytes,
             prefill_tokens_per_s: (config.prefill_tokens_per_s).unwrap_or(UNDELAYED_TOKENS_PER_S),
             import_s_per_token: profile.import_s_per_token,
         },

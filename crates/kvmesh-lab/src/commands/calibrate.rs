@@ -138,6 +138,8 @@ pub async fn calibrate_engine(options: CalibrateOptions) -> Result<ExitCode> {
         export_s_per_token: scale_share(export_share),
         snapshot_s_per_token: Some(scale_share(snapshot_share)),
         max_snapshot_tokens: limits.snapshot_bytes / info.uncoded_state_bytes_per_token,
+        max_fetched_bytes: limits.fetched_bytes,
+        max_unsaved_bytes: limits.unsaved_bytes,
         flash_read_bytes_per_s: Some(FLASH_READ_BYTES_PER_S),
         reuses_generated_state: info.state_reuse.includes_answers(),
         reuses_whole_slices: info.state_reuse == StateReuse::WholeSlices,

@@ -114,8 +114,8 @@ impl JobRunner {
                 is_background: true,
                 template_use: None,
             });
-        } else if !blocks.is_empty() {
-            self.cache.stage_blocks(blocks);
+        } else {
+            sequence.stage_blocks(blocks);
         }
         Ok(true)
     }

@@ -11,7 +11,6 @@ pub struct MemoryTier {
     blocks: VecDeque<VerifiedBlock>,
     /// The blocks that wait to be saved as a group, and are not evicted.
     staged_keys: BTreeSet<BlockKey>,
-    is_group_full: bool,
     padding_bytes_per_token: usize,
     capacity_bytes: usize,
 }
@@ -21,7 +20,6 @@ impl MemoryTier {
         Self {
             blocks: VecDeque::new(),
             staged_keys: BTreeSet::new(),
-            is_group_full: false,
             padding_bytes_per_token: model_info.padding_bytes_per_token,
             capacity_bytes: model_info.max_unsaved_bytes,
         }
@@ -98,10 +96,6 @@ impl MemoryTier {
         self.staged_keys.contains(&id.key)
     }
 
-    pub fn has_staged_blocks(&self) -> bool {
-        !self.staged_keys.is_empty()
-    }
-
     pub fn list_staged(&self) -> Vec<VerifiedBlock> {
         self.blocks
             .iter()
@@ -114,25 +108,19 @@ impl MemoryTier {
         self.staged_keys.iter().map(BlockKey::to_key_hash).collect()
     }
 
-    /// Returns whether `size_bytes` more fit the group, which otherwise counts as full.
-    pub fn request_staging(&mut self, size_bytes: usize) -> bool {
+    /// Whether `size_bytes` more can be staged.
+    pub fn has_staging_room(&self, size_bytes: usize) -> bool {
         let staged_bytes = count_payload_bytes(&self.list_staged(), self.padding_bytes_per_token);
         let free_bytes =
             (self.capacity_bytes - self.count_protected_bytes()).max(self.capacity_bytes / 4);
         // An eighth is left for conversations.
-        let fits = staged_bytes + size_bytes <= (self.capacity_bytes / 8 * 7).min(free_bytes);
-        self.is_group_full = !fits && staged_bytes > 0;
-        fits
+        staged_bytes + size_bytes <= (self.capacity_bytes / 8 * 7).min(free_bytes)
     }
 
-    pub fn is_group_full(&self) -> bool {
-        self.is_group_full && self.has_staged_blocks()
-    }
-
-    /// Returns `false`, and stages nothing, if `blocks` do not fit the group.
+    /// Returns `false`, and stages nothing, if `blocks` do not fit.
     pub fn stage_blocks(&mut self, blocks: &[VerifiedBlock]) -> bool {
         let new_blocks = blocks.iter().filter(|block| !self.is_staged(block.id()));
-        let fits = self.request_staging(count_payload_bytes(
+        let fits = self.has_staging_room(count_payload_bytes(
             new_blocks,
             self.padding_bytes_per_token,
         ));
@@ -147,7 +135,6 @@ impl MemoryTier {
         for block in blocks {
             self.staged_keys.remove(&block.id().key);
         }
-        self.is_group_full = false;
     }
 }
 

@@ -35,6 +35,12 @@ pub struct WriteRequest {
     pub template_use: Option<(TemplateVersion, Lookup)>,
 }
 
+pub enum QueuedWrite {
+    Save(WriteRequest),
+    /// Copies that wait on flash for the next group.
+    Stage(Vec<VerifiedBlock>),
+}
+
 /// Finds and reads cached blocks. The saver decides which of them reach flash.
 pub struct BlockCache {
     env: Arc<Environment>,
@@ -45,7 +51,7 @@ pub struct BlockCache {
     /// `None` until the client profiles are tokenized after the start.
     profile_blocks: Mutex<Option<BTreeSet<KeyHash>>>,
     staging_changed: Notify,
-    write_requests: mpsc::Sender<WriteRequest>,
+    write_requests: mpsc::Sender<QueuedWrite>,
     /// The payload of the write requests that the saver has not finished.
     pending_write_bytes: watch::Sender<usize>,
 }
@@ -56,7 +62,7 @@ impl BlockCache {
         env: Arc<Environment>,
         trust: Arc<Trust>,
         usage: UsageTable,
-    ) -> (Self, mpsc::Receiver<WriteRequest>) {
+    ) -> (Self, mpsc::Receiver<QueuedWrite>) {
         let (write_requests, receiver) = mpsc::channel(WRITE_QUEUE_CAPACITY);
         let cache = Self {
             memory: Mutex::new(MemoryTier::new(&env.model_info)),
@@ -124,27 +130,36 @@ impl BlockCache {
             .send_modify(|bytes| *bytes -= payload_bytes);
     }
 
-    /// Keeps copies for the next group, or offers them at once if they do not fit it.
+    /// Keeps copies for the next group: in memory if they fit, and otherwise on flash.
     pub fn stage_blocks(&self, blocks: Vec<VerifiedBlock>) {
         if !self.memory.lock().stage_blocks(&blocks) {
-            self.request_write(WriteRequest {
-                blocks,
-                is_background: true,
-                template_use: None,
-            });
+            self.queue_write(QueuedWrite::Stage(blocks));
         }
         self.staging_changed.notify_one();
     }
 
+    /// The staged blocks in memory and on flash.
+    pub fn list_staged_hashes(&self) -> BTreeSet<KeyHash> {
+        let mut key_hashes = self.memory.lock().list_staged_hashes();
+        let blocks = self.env.store.list_staged_blocks();
+        key_hashes.extend(blocks.iter().map(|block| block.id.key.to_key_hash()));
+        key_hashes
+    }
+
     pub fn request_write(&self, request: WriteRequest) {
+        self.queue_write(QueuedWrite::Save(request));
+    }
+
+    fn queue_write(&self, write: QueuedWrite) {
         let Ok(permit) = self.write_requests.try_reserve() else {
             tracing::debug!("flash is too slow; blocks stay unsaved");
             return;
         };
-        let payload_bytes = self.count_payload_bytes(&request.blocks);
+        let (QueuedWrite::Save(WriteRequest { blocks, .. }) | QueuedWrite::Stage(blocks)) = &write;
+        let payload_bytes = self.count_payload_bytes(blocks);
         self.pending_write_bytes
             .send_modify(|bytes| *bytes += payload_bytes);
-        permit.send(request);
+        permit.send(write);
     }
 
     /// The state that waits for flash exceeds its limit by at most one block. The rest stays in the engine.

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use super::eviction::Evictor;
 use super::pinning::Pinner;
@@ -544,23 +544,10 @@ impl Planner {
         };
         let size_bytes =
             evaluate_copy()?.token_count * replicator.env.model_info.state_bytes_per_token;
-        replicator
-            .cache
-            .lock_memory_tier()
-            .request_staging(size_bytes);
-        while replicator.cache.lock_memory_tier().is_group_full() {
-            replicator.cache.notify_staging_change();
-            let _ = timeout(
-                replicator
-                    .pacer
-                    .get_delta_interval()
-                    .max(MIN_REVIEW_INTERVAL),
-                replicator.saver.wait_for_saved_group(),
-            )
-            .await;
+        if !{ (replicator.cache.lock_memory_tier()).has_staging_room(size_bytes) } {
+            replicator.saver.move_staged_blocks_to_flash().await;
+            evaluate_copy()?;
         }
-        // A neighbor may have saved a copy meanwhile.
-        evaluate_copy()?;
         let attempt_count = self.attempt_counts.get(&version).unwrap_or(&0) + 1;
         self.attempt_counts.insert(version, attempt_count);
         self.reviewed_state = None;

@@ -1,7 +1,8 @@
 //! Writes blocks to flash, off the path of any prompt.
 //!
 //! A save costs a delta to each neighbor, however many blocks it has. A prompt's blocks are saved at
-//! once. Copies are staged in memory, where prompts can use and fetch them, and saved in groups.
+//! once. Copies are staged, in memory and then in temporary files, and saved in groups. Prompts can use
+//! and fetch them meanwhile. See journal/staged-files.md.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,13 +10,14 @@ use std::time::Duration;
 use derive_new::new;
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::key::Scope;
+use parking_lot::Mutex;
 use rand::RngExt;
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::eviction::Evictor;
 use crate::background::budgets::BackgroundBudgets;
-use crate::cache::{BlockCache, WriteRequest};
+use crate::cache::{BlockCache, QueuedWrite};
 use crate::demand::advertisements::Advertisements;
 use crate::demand::pacing::Pacer;
 use crate::demand::rendezvous::client::RendezvousClient;
@@ -36,6 +38,15 @@ pub enum CopyMode {
     CatchingUp,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum WriteMode {
+    Prompt,
+    /// Counts against the daily budget.
+    Background,
+    /// Does so too, and causes no delta yet.
+    Staging,
+}
+
 #[derive(new)]
 #[allow(clippy::too_many_arguments)]
 pub struct Saver {
@@ -51,52 +62,54 @@ pub struct Saver {
     #[new(default)]
     writer: tokio::sync::Mutex<()>,
     #[new(default)]
-    group_saved: Notify,
-    #[new(default)]
-    copy_mode: watch::Sender<CopyMode>,
+    copy_mode: Mutex<CopyMode>,
 }
 
 impl Saver {
-    pub async fn run_saver(self: Arc<Self>, mut write_requests: mpsc::Receiver<WriteRequest>) {
+    pub async fn run_saver(self: Arc<Self>, mut writes: mpsc::Receiver<QueuedWrite>) {
         self.env.platform.spawn(self.clone().save_staged_groups());
-        while let Some(mut request) = write_requests.recv().await {
+        while let Some(write) = writes.recv().await {
             self.env.padding.delay_action().await;
-            let payload_bytes = self.cache.count_payload_bytes(&request.blocks);
+            let (mut blocks, mode, template_use) = match write {
+                QueuedWrite::Save(request) if request.is_background => {
+                    (request.blocks, WriteMode::Background, request.template_use)
+                }
+                QueuedWrite::Save(request) => {
+                    (request.blocks, WriteMode::Prompt, request.template_use)
+                }
+                QueuedWrite::Stage(blocks) => (blocks, WriteMode::Staging, None),
+            };
+            let payload_bytes = self.cache.count_payload_bytes(&blocks);
             // A prompt that uses a staged copy, perhaps before private text, does not hasten its delta.
-            request
-                .blocks
-                .retain(|block| !self.cache.lock_memory_tier().is_staged(block.id()));
+            blocks.retain(|block| !self.cache.lock_memory_tier().is_staged(block.id()));
             // Staged copies share the delta that this save causes anyway.
-            if self
-                .save_blocks(request.blocks, request.is_background)
-                .await
-            {
-                self.save_staged_blocks().await;
+            if self.write_blocks(blocks, mode).await && mode != WriteMode::Staging {
+                self.save_group(false).await;
             }
             self.cache.finish_write_request(payload_bytes);
             let is_stored = |key_hash: &_| self.env.store.contains_hash(*key_hash);
             self.cache.lock_usage().prune_entries(is_stored);
-            if let Some((version, lookup)) = request.template_use {
+            if let Some((version, lookup)) = template_use {
                 self.rendezvous.report_use(version, lookup);
             }
         }
     }
 
-    /// Saves a group when it is full, when it has a neighborhood's first copy, or when it is old.
+    /// Saves a group when it has a neighborhood's first copy, or when it is old.
     async fn save_staged_groups(self: Arc<Self>) {
         let cache = &self.cache;
         loop {
-            while !cache.lock_memory_tier().has_staged_blocks() {
+            while cache.list_staged_hashes().is_empty() {
                 cache.wait_for_staging_change().await;
             }
             let age_factor = MAX_GROUP_AGE_INTERVALS * self.env.lock_rng().random_range(0.5..1.5);
             let deadline = Instant::now() + self.pacer.get_delta_interval().mul_f64(age_factor);
-            while cache.lock_memory_tier().has_staged_blocks() {
-                if cache.lock_memory_tier().is_group_full() || Instant::now() >= deadline {
-                    self.wait_for_delta_budget().await;
+            while !cache.list_staged_hashes().is_empty() {
+                if Instant::now() >= deadline {
+                    self.pacer.wait_for_delta_budget().await;
                     sleep(Duration::from_secs(1)).await;
                 } else if self.has_first_copy() {
-                    self.wait_for_delta_budget().await;
+                    self.pacer.wait_for_delta_budget().await;
                     sleep(self.pacer.draw_suppression_delay(Duration::ZERO)).await;
                     if !self.has_first_copy() {
                         continue;
@@ -114,22 +127,13 @@ impl Saver {
     pub fn get_copy_mode(&self) -> CopyMode {
         match self.advertisements.is_flash_scarce() {
             true => CopyMode::Divided,
-            false => *self.copy_mode.borrow(),
+            false => *self.copy_mode.lock(),
         }
     }
 
     /// Takes effect while flash suffices for all templates.
     pub fn set_copy_mode(&self, mode: CopyMode) {
-        self.copy_mode.send_replace(mode);
-    }
-
-    async fn wait_for_delta_budget(&self) {
-        let mut copy_mode = self.copy_mode.subscribe();
-        tokio::select! {
-            biased;
-            _ = copy_mode.wait_for(|mode| *mode == CopyMode::CatchingUp) => {}
-            () = self.pacer.wait_for_delta_budget() => {}
-        }
+        *self.copy_mode.lock() = mode;
     }
 
     /// Whether neighbors need a staged block soon. If flash is scarce, each copy was made for them.
@@ -139,36 +143,60 @@ impl Saver {
         }
         let pinned_blocks = self.cache.get_pinned_blocks();
         let is_scarce = self.advertisements.is_flash_scarce();
-        let blocks = self.cache.lock_memory_tier().list_staged();
-        (blocks.iter().map(|block| block.id().key.to_key_hash())).any(|key_hash| {
+        (self.cache.list_staged_hashes().into_iter()).any(|key_hash| {
             (is_scarce && !pinned_blocks.contains(&key_hash))
                 || self.env.find_holders(key_hash).is_empty()
         })
     }
 
-    /// After an edit, frees the group for the new text, which would otherwise need a delta at once.
+    /// After an edit, spares flash the copies on the old text that are still in memory.
     pub fn unstage_superseded_copies(&self) {
         let key_hashes =
             &self.advertisements.list_superseded_blocks() - &self.cache.get_pinned_blocks();
         let mut blocks = self.cache.lock_memory_tier().list_staged();
         blocks.retain(|block| key_hashes.contains(&block.id().key.to_key_hash()));
-        if !blocks.is_empty() {
-            self.cache.lock_memory_tier().unstage_blocks(&blocks);
-            self.group_saved.notify_one();
-        }
+        self.cache.lock_memory_tier().unstage_blocks(&blocks);
+    }
+
+    pub async fn move_staged_blocks_to_flash(&self) {
+        let blocks = self.cache.lock_memory_tier().list_staged();
+        self.write_blocks(blocks.clone(), WriteMode::Staging).await;
+        self.cache.lock_memory_tier().unstage_blocks(&blocks);
     }
 
     pub async fn save_staged_blocks(&self) {
-        let blocks = self.cache.lock_memory_tier().list_staged();
-        self.save_blocks(blocks.clone(), true).await;
-        self.cache.lock_memory_tier().unstage_blocks(&blocks);
-        self.rendezvous.withdraw_unsaved_copies();
-        self.group_saved.notify_one();
+        self.save_group(true).await;
     }
 
-    /// Saves those of `blocks` that are worth their flash. Returns whether any of them is shared.
-    async fn save_blocks(&self, mut blocks: Vec<VerifiedBlock>, is_background: bool) -> bool {
+    async fn save_group(&self, needs_delta: bool) {
+        self.move_staged_blocks_to_flash().await;
         let _writer = self.writer.lock().await;
+        if !self.env.store.list_staged_blocks().is_empty() {
+            if needs_delta {
+                self.pacer.charge_delta();
+            }
+            self.save_texts().await;
+            if let Err(error) = self.env.store.save_staged_blocks().await {
+                tracing::warn!("cannot save the staged blocks: {error}");
+                self.env.lock_status().failed_save_count += 1;
+            }
+        }
+        self.rendezvous.withdraw_unsaved_copies();
+    }
+
+    /// After a power cut, a block without its text could never be served.
+    async fn save_texts(&self) {
+        (self
+            .templates
+            .library()
+            .save_changes(&*self.env.platform.disk))
+        .await;
+    }
+
+    /// Writes those of `blocks` that are worth their flash. Returns whether any of them is shared.
+    async fn write_blocks(&self, mut blocks: Vec<VerifiedBlock>, mode: WriteMode) -> bool {
+        let _writer = self.writer.lock().await;
+        let is_background = mode != WriteMode::Prompt;
         blocks.retain(|block| self.env.store.get(&block.id().key).is_none());
         if is_background {
             let (writable_bytes, mut total_bytes) = (self.budgets.count_writable_bytes(), 0);
@@ -187,19 +215,19 @@ impl Saver {
             .rendezvous
             .list_holdings(plan.evicted_keys.iter().chain(&plan.admitted_keys));
         let has_shared_block = blocks.iter().any(|block| block.id().scope == Scope::Shared);
-        if has_shared_block {
+        if has_shared_block && mode != WriteMode::Staging {
             self.pacer.charge_delta();
-            // After a power cut, a block without its text could never be served.
-            self.templates
-                .library()
-                .save_changes(&*self.env.platform.disk)
-                .await;
+            self.save_texts().await;
         }
         for key in &plan.evicted_keys {
             self.env.store.remove(key).await;
         }
         for block in &blocks {
-            if let Err(error) = self.env.store.save(block).await {
+            let result = match (mode, block.id().scope) {
+                (WriteMode::Staging, Scope::Shared) => self.env.store.stage(block).await,
+                _ => self.env.store.save(block).await,
+            };
+            if let Err(error) = result {
                 tracing::warn!("cannot save block {:?}: {error}", block.id().key);
                 self.env.lock_status().failed_save_count += 1;
                 continue;
@@ -212,10 +240,7 @@ impl Saver {
             }
         }
         self.rendezvous.report_changed_holdings(holdings);
+        self.cache.notify_staging_change();
         has_shared_block
-    }
-
-    pub async fn wait_for_saved_group(&self) {
-        self.group_saved.notified().await;
     }
 }

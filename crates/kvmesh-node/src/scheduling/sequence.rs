@@ -47,6 +47,8 @@ pub struct EngineSequence {
     pub fetched_headers: Vec<Arc<AcceptedHeader>>,
     /// Blocks that are not exported yet, because a copy of a whole context would double its memory.
     deferred_blocks: Vec<BlockId>,
+    /// Whether `deferred_blocks` are a copy, which waits for the next group.
+    stages_deferred_blocks: bool,
     decoded_tier: DecodedTier,
 }
 
@@ -127,6 +129,7 @@ impl EngineSequence {
             answer: AnswerTokens::default(),
             fetched_headers: Vec::new(),
             deferred_blocks: Vec::new(),
+            stages_deferred_blocks: false,
             decoded_tier: DecodedTier::default(),
         }
     }
@@ -512,6 +515,13 @@ impl EngineSequence {
 
     pub fn discard_deferred_blocks(&mut self) {
         self.deferred_blocks.clear();
+        self.stages_deferred_blocks = false;
+    }
+
+    /// Stages the result of [`EngineSequence::cache_blocks`], and later the blocks that it deferred.
+    pub fn stage_blocks(&mut self, blocks: Vec<VerifiedBlock>) {
+        self.stages_deferred_blocks = true;
+        self.cache.stage_blocks(blocks);
     }
 
     /// Offers the next deferred blocks, unless earlier ones still wait for flash.
@@ -520,11 +530,15 @@ impl EngineSequence {
             self.deferred_blocks
                 .retain(|id| self.env.store.get(&id.key).is_none());
             let blocks = self.take_deferred_blocks().await?;
-            self.cache.request_write(WriteRequest {
-                blocks,
-                is_background: self.is_background,
-                template_use: None,
-            });
+            if self.stages_deferred_blocks {
+                self.cache.stage_blocks(blocks);
+            } else {
+                self.cache.request_write(WriteRequest {
+                    blocks,
+                    is_background: self.is_background,
+                    template_use: None,
+                });
+            }
         }
         Ok(())
     }

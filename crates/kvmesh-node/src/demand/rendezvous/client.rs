@@ -237,7 +237,7 @@ impl RendezvousClient {
     }
 
     fn is_staged(&self, template: &Advertisement) -> bool {
-        let staged_hashes = self.cache.lock_memory_tier().list_staged_hashes();
+        let staged_hashes = self.cache.list_staged_hashes();
         (template.key_hashes.last()).is_some_and(|key_hash| staged_hashes.contains(key_hash))
     }
 
