@@ -14,6 +14,11 @@ const MIN_ELECTION_SIZE: usize = 6;
 /// see. See journal/local-valuation.md.
 const NEAR_NEIGHBOR_COUNT: usize = 8;
 
+/// One box in this many is a template's designated holder, so most have one among their near neighbors.
+pub const DESIGNATION_PERIOD: u8 = 5;
+/// The round trips before the first slice of a transfer arrives.
+const REQUEST_TIME_S: f64 = 0.1;
+
 /// Convex, so that one long wait outweighs several short ones, and without a scale of its own.
 pub fn compute_wait_cost(wait_s: f64) -> f64 {
     wait_s.powi(WAIT_COST_EXPONENT)
@@ -32,6 +37,11 @@ pub fn is_elected(
     let competitor_count = (ELECTION_SIZE / relative_length).round() as usize;
     (neighbors.take(competitor_count.max(MIN_ELECTION_SIZE)))
         .all(|id| own_rank < compute_rank(template_id, &id))
+}
+
+/// Whether `id` keeps the blocks of a template that its neighbors omit. They need no message to know that.
+pub fn is_designated_holder(template_id: &TemplateId, id: &NodeId) -> bool {
+    compute_rank(template_id, id)[0].is_multiple_of(DESIGNATION_PERIOD)
 }
 
 /// The shares of prompts that use a template.
@@ -59,6 +69,7 @@ pub struct BlockSupply {
 #[derive(Clone, Debug)]
 pub struct Neighborhood {
     prefill_tokens_per_s: f64,
+    import_s_per_token: f64,
     /// The number and the mean fetch rate of the near neighbors.
     near_count: f64,
     near_tokens_per_s: f64,
@@ -77,9 +88,18 @@ impl Neighborhood {
         let near_count = near_rates.len() as f64;
         Self {
             prefill_tokens_per_s,
+            import_s_per_token: 0.0,
             near_count,
             near_tokens_per_s: near_rates.sum::<f64>() / near_count.max(1.0),
             distant_tokens_per_s,
+        }
+    }
+
+    /// Adds the time to restore a template's state to its wait.
+    pub fn with_import_time(self, import_s_per_token: f64) -> Self {
+        Self {
+            import_s_per_token,
+            ..self
         }
     }
 
@@ -171,18 +191,35 @@ impl Neighborhood {
             + near_weight * estimate_cost_at(self.near_tokens_per_s)
     }
 
-    /// The time until computing from the front meets fetching from the back, plus the time for the
-    /// blocks behind that point that nobody holds. An infinite rate means a local block.
+    /// An infinite rate means a local block.
     fn estimate_wait_s(
         &self,
         blocks: &[BlockSupply],
+        get_rate: impl Fn(&BlockSupply) -> f64,
+    ) -> f64 {
+        let get_import_s = |block: &BlockSupply| block.token_count as f64 * self.import_s_per_token;
+        let import_s: f64 = blocks.iter().map(get_import_s).sum();
+        let Some(gap_index) = blocks.iter().position(|block| get_rate(block).is_finite()) else {
+            return import_s;
+        };
+        let head_start_s = blocks[..gap_index].iter().map(get_import_s).sum();
+        let gap_s = self.estimate_gap_s(&blocks[gap_index..], head_start_s, get_rate);
+        import_s + gap_s.max(REQUEST_TIME_S)
+    }
+
+    /// The time until computing from the front meets fetching from the back, which began `head_start_s`
+    /// earlier, plus the time for the blocks behind that point that nobody holds.
+    fn estimate_gap_s(
+        &self,
+        blocks: &[BlockSupply],
+        head_start_s: f64,
         get_rate: impl Fn(&BlockSupply) -> f64,
     ) -> f64 {
         let get_compute_s =
             |block: &BlockSupply| block.token_count as f64 / self.prefill_tokens_per_s;
         let missing_blocks = blocks.iter().filter(|block| get_rate(block).is_finite());
         let mut front_s: f64 = missing_blocks.clone().map(get_compute_s).sum();
-        let (mut back_s, mut gap_s) = (0.0, 0.0);
+        let (mut back_s, mut gap_s) = (-head_start_s, 0.0);
         for block in missing_blocks.rev() {
             let (compute_s, rate) = (get_compute_s(block), get_rate(block));
             if rate > 0.0 {

@@ -122,13 +122,11 @@ impl BackgroundBudgets {
         self.get_scarcity() < 1.0
     }
 
-    /// Whether the budgets of copies allow `duration_s` of engine time and `size_bytes` of writes now.
-    pub fn can_afford_copies(&self, duration_s: f64, size_bytes: f64) -> bool {
+    /// Whether the budget of copies allows `duration_s` of engine time now.
+    pub fn can_afford_copies(&self, duration_s: f64) -> bool {
         let (spending, now_s) = (self.spending.lock(), self.env.get_uptime_s());
         let debt_s = spending.compute.get_debt(REPLICA_COMPUTE_LIMIT, now_s);
-        !spending.is_incomplete
-            && debt_s + duration_s < REPLICA_COMPUTE_LIMIT.burst
-            && spending.writes.sum_amounts(now_s) + size_bytes < MAX_DAILY_REPLICA_BYTES
+        !spending.is_incomplete && debt_s + duration_s < REPLICA_COMPUTE_LIMIT.burst
     }
 
     /// What the daily budget leaves for copies.

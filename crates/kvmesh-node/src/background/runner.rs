@@ -104,7 +104,9 @@ impl JobRunner {
             self.advertisements
                 .apply_advertised_attestations(template.version);
         }
-        let blocks = sequence.cache_blocks(layout).await?;
+        let mut ids = layout.list_blocks();
+        ids.retain(|id| !job.omitted_blocks.contains(&id.key.to_key_hash()));
+        let blocks = sequence.cache_selected_blocks(ids).await?;
         if is_withdrawn() || matches!(job.purpose, Purpose::Trending | Purpose::Verification) {
             sequence.discard_deferred_blocks();
         } else if version.is_some_and(|version| self.trust.is_trusted_for(version.anchor)) {

@@ -25,6 +25,8 @@ use crate::trust::Trust;
 
 /// Gives a count within about 12 %.
 const SAMPLE_SIZE: u64 = 64;
+/// With flash for this share of the templates' tokens, a box lacks about one block of each.
+const MIN_FLASH_COVERAGE: f64 = 0.75;
 
 #[derive(Default)]
 pub struct AdvertisementIndex {
@@ -333,11 +335,11 @@ impl Advertisements {
         self.index.lock()
     }
 
-    /// Whether a box cannot keep every known template, so that neighbors must divide them.
+    /// Whether a box cannot keep most of every known template, so that neighbors must divide them.
     pub fn is_flash_scarce(&self) -> bool {
         let token_count = self.index.lock().marked_token_count
             + self.templates.get_published_index().count_tokens();
-        token_count as f64 > self.env.convert_to_tokens(self.cache.budget_bytes() as f64)
+        MIN_FLASH_COVERAGE * token_count as f64 > self.env.convert_to_tokens(self.cache.budget_bytes() as f64)
     }
 
     /// The number of uses that one stands for. Those of a popular template are sampled by their

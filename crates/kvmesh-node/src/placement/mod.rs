@@ -5,3 +5,4 @@ pub mod pinning;
 pub mod planner;
 pub mod saver;
 pub mod valuation;
+mod write_plan;

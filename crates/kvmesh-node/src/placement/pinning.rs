@@ -115,6 +115,7 @@ impl Pinner {
                     layout,
                     template,
                     fetched_headers: Vec::new(),
+                    omitted_blocks: Vec::new(),
                     finished: None,
                     compute_time_s: Arc::default(),
                 });

@@ -22,6 +22,7 @@ use super::eviction::Evictor;
 use super::pinning::Pinner;
 use super::saver::{CopyMode, Saver};
 use super::valuation::{CopyGain, Valuation, Valuator};
+use super::write_plan::WriteForecast;
 use crate::background::budgets::BackgroundBudgets;
 use crate::cache::BlockCache;
 use crate::demand::advertisements::Advertisements;
@@ -60,12 +61,24 @@ const LAGGING_TOKEN_SHARE: f64 = 0.25;
 const LAGGING_HOLDER_SHARE: f64 = 2.0 / 3.0;
 /// Lets a verification find more of the damaged blocks first.
 const DAMAGE_REVIEW_DELAY: Duration = Duration::from_secs(5);
-/// An edit predicts another within the period of the write budget, which voids the same copies again.
-const EDIT_PERIOD: Duration = Duration::from_secs(86_400);
-/// Of the remaining write budget, for the copies on an edited text, unless it covers them twice.
-const EDIT_BUDGET_SHARE: f64 = 0.2;
+/// Of all templates' bytes. With less, a box no longer copies a part of every template.
+const MIN_WRITE_COVERAGE: f64 = 0.6;
+/// A box computes a template again only for a block that is worth this multiple of the write price.
+const COMPLETION_FACTOR: f64 = 2.0;
+/// An elected copy omits at most the blocks below this share of its mean value.
+const ELECTED_PRICE_SHARE: f64 = 0.1;
+/// The write price is 0 while the day's remaining writes could fill the cache this many times.
+const MAX_REFILL_COUNT: f64 = 4.0;
 /// Later attempts bypass the upstream peer, which may be withholding the text.
 const MAX_UPSTREAM_ATTEMPT_COUNT: u32 = 2;
+
+struct PlannedCopy {
+    gain: f64,
+    token_count: usize,
+    is_elected: bool,
+    /// The missing blocks that are not worth a write.
+    omitted_blocks: Vec<KeyHash>,
+}
 
 struct Candidate {
     due_time: Instant,
@@ -110,9 +123,8 @@ pub struct Replicator {
     changed_versions: Mutex<BTreeSet<TemplateVersion>>,
     #[new(default)]
     advertisement_arrived: Notify,
-    /// When each published text, by its anchor, replaced an earlier one.
     #[new(default)]
-    edit_times: Mutex<BTreeMap<KeyHash, Instant>>,
+    write_forecast: Mutex<WriteForecast>,
 }
 
 struct Planner {
@@ -120,10 +132,10 @@ struct Planner {
     candidates: BTreeMap<TemplateVersion, Candidate>,
     /// Consecutive attempts that left the copy missing: no text, an interruption or no admission.
     attempt_counts: BTreeMap<TemplateVersion, u32>,
-    /// The value per token that a copy needs, as of the last review.
-    price: f64,
-    /// The same for the write budget, if the copy's base was edited recently.
-    edit_price: f64,
+    /// The value per token that a block needs to displace others, as of the last review.
+    flash_price: f64,
+    /// The same for a share of the daily writes.
+    write_price: f64,
     review_time: Instant,
     /// What the last review depended on.
     reviewed_state: Option<(u64, u64, usize, u8)>,
@@ -161,35 +173,12 @@ impl Replicator {
     pub fn record_edits(&self, names: &BTreeSet<String>) {
         let mut texts = self.templates.get_published_texts();
         texts.retain(|text| text.version > 1 && !text.is_staged && names.contains(&text.name));
-        let mut edit_times = self.edit_times.lock();
-        edit_times.retain(|_, time| time.elapsed() < EDIT_PERIOD);
-        edit_times.extend(texts.iter().map(|text| (text.get_anchor(), Instant::now())));
+        (self.write_forecast.lock()).record_edits(texts.iter().map(|text| text.get_anchor()));
     }
 
-    fn has_edited_base(&self, template: &Advertisement) -> bool {
-        let edit_time = (template.base).and_then(|base| self.edit_times.lock().get(&base).copied());
-        template.is_marked() && edit_time.is_some_and(|time| time.elapsed() < EDIT_PERIOD)
-    }
-
-    /// The blocks of the templates on recently edited texts, and their bytes that the write budget
-    /// allows, if that is not all of them.
-    fn compute_edit_allowance(&self) -> Option<(BTreeSet<KeyHash>, f64)> {
-        (!self.edit_times.lock().is_empty()).then_some(())?;
-        let mut templates = self.advertisements.list_advertisements(|_| true);
-        templates.retain(|template| self.has_edited_base(template));
-        let (mut total_bytes, mut available_bytes) = (0.0, self.budgets.count_replica_bytes());
-        let mut key_hashes = BTreeSet::new();
-        for (key_hash, _, token_count) in
-            templates.iter().flat_map(|template| template.iter_blocks())
-        {
-            let size_bytes = (token_count * self.env.model_info.state_bytes_per_token) as f64;
-            if key_hashes.insert(key_hash) {
-                total_bytes += size_bytes;
-                available_bytes += size_bytes * f64::from(self.env.store.contains_hash(key_hash));
-            }
-        }
-        (available_bytes < 2.0 * total_bytes)
-            .then_some((key_hashes, EDIT_BUDGET_SHARE * available_bytes))
+    fn sample_templates(&self, templates: &[Arc<Advertisement>]) -> Vec<Arc<Advertisement>> {
+        let sample = templates.sample(&mut *self.env.lock_rng(), MAX_REVIEWED_TEMPLATE_COUNT);
+        sample.cloned().collect()
     }
 
     fn has_neighbor_copy(&self, template: &Advertisement) -> bool {
@@ -263,8 +252,8 @@ impl Replicator {
             replicator: self.clone(),
             candidates: BTreeMap::new(),
             attempt_counts: BTreeMap::new(),
-            price: 0.0,
-            edit_price: 0.0,
+            flash_price: 0.0,
+            write_price: 0.0,
             reviewed_state: None,
         };
         let mut damage = self.env.store.subscribe_to_damage();
@@ -281,8 +270,7 @@ impl Replicator {
             let versions = std::mem::take(&mut *self.changed_versions.lock());
             // Several at once follow an edit, which has made stored blocks worthless.
             if versions.len() > 1 {
-                planner.update_price();
-                planner.update_copy_mode();
+                planner.update_plan();
             }
             let templates: Vec<_> = versions
                 .iter()
@@ -335,23 +323,19 @@ impl Planner {
             replicator.env.list_neighbor_rates().len(),
             (replicator.budgets.get_scarcity() * 16.0) as u8,
         );
-        if self.reviewed_state.replace(state) == Some(state)
+        // The write price also falls with time.
+        if (self.reviewed_state.replace(state) == Some(state) && self.write_price == 0.0)
             || !replicator.budgets.has_replica_budget()
         {
             return;
         }
         replicator.pinner.queue_published_jobs(false);
-        self.update_price();
-        self.update_copy_mode();
+        self.update_plan();
         let templates = replicator.advertisements.list_advertisements(|_| true);
         if templates.len() > MAX_REVIEWED_TEMPLATE_COUNT {
             self.reviewed_state = None;
         }
-        let sample = (templates
-            .sample(&mut *replicator.env.lock_rng(), MAX_REVIEWED_TEMPLATE_COUNT))
-        .cloned()
-        .collect();
-        self.review_templates(sample);
+        self.review_templates(replicator.sample_templates(&templates));
         self.attempt_counts.retain(|version, _| {
             self.candidates.contains_key(version)
                 || replicator
@@ -366,15 +350,42 @@ impl Planner {
         });
     }
 
-    fn update_copy_mode(&self) {
+    /// Chooses the mode and the prices.
+    fn update_plan(&mut self) {
+        let replicator = self.replicator.clone();
+        let templates = replicator.advertisements.list_advertisements(|_| true);
+        let available_bytes = replicator.budgets.count_replica_bytes();
+        let demand = (replicator.write_forecast.lock()).estimate_demand(
+            &replicator.env,
+            &templates,
+            available_bytes,
+        );
+        let mode = self.select_copy_mode(&templates, demand.compute_coverage());
+        replicator.saver.set_copy_mode(mode);
+        (replicator.valuator).set_designated_holder_use(mode != CopyMode::Divided);
+        self.update_flash_price();
+        // A small cache is limited by its size long before.
+        let is_small = MAX_REFILL_COUNT * (replicator.cache.budget_bytes() as f64) < available_bytes;
+        self.write_price = match is_small {
+            true => 0.0,
+            false => demand.compute_price(
+                &Valuation::new(&replicator.valuator),
+                &replicator.sample_templates(&templates),
+            ),
+        };
+        if std::env::var_os("TAIL_DEBUG").is_some() && replicator.env.local_id().0[0] < 2 {
+            eprintln!("DBG {:?} t {:.0} n {} avail {:.0} used {} cov {:.2} mode {} fp {:.3e} wp {:.3e} compute {:.0} debt {:.0?} cands {}", replicator.env.local_id(), replicator.env.get_uptime_s(), templates.len(), available_bytes/1e6, replicator.env.store.get_used_bytes()/1000000, demand.compute_coverage(), mode as u8, self.flash_price, self.write_price, replicator.env.lock_status().background_compute_s, replicator.pacer.get_debt(), self.candidates.len());
+        }
+    }
+
+    fn select_copy_mode(&self, templates: &[Arc<Advertisement>], write_coverage: f64) -> CopyMode {
         let (replicator, env) = (&self.replicator, &self.replicator.env);
         if replicator.advertisements.is_flash_scarce() {
-            return replicator.saver.set_copy_mode(CopyMode::Divided);
+            return CopyMode::Divided;
         }
         let min_holder_count = LAGGING_HOLDER_SHARE * env.list_neighbor_rates().len() as f64;
         let staged_hashes = replicator.cache.lock_memory_tier().list_staged_hashes();
         let (mut total_count, mut missing_count, mut lagging_count) = (0.0, 0.0, 0.0);
-        let templates = replicator.advertisements.list_advertisements(|_| true);
         for (key_hash, token_count, _) in
             templates.iter().flat_map(|template| template.iter_blocks())
         {
@@ -386,25 +397,21 @@ impl Planner {
             }
         }
         let group_bytes = replicator.cache.lock_memory_tier().capacity_bytes() as f64;
-        let needed_count = MIN_AFFORDABLE_SHARE * missing_count;
-        let is_affordable = replicator.budgets.can_afford_copies(
-            needed_count / env.get_prefill_tokens_per_s(),
-            needed_count * env.model_info.state_bytes_per_token as f64,
-        );
+        let compute_time_s = MIN_AFFORDABLE_SHARE * missing_count / env.get_prefill_tokens_per_s();
         let min_lagging_count =
             (LAGGING_TOKEN_SHARE * total_count).max(env.convert_to_tokens(group_bytes));
-        replicator
-            .saver
-            .set_copy_mode(if lagging_count > min_lagging_count {
-                CopyMode::CatchingUp
-            } else if is_affordable && replicator.compute_edit_allowance().is_none() {
-                CopyMode::Complete
-            } else {
-                CopyMode::Divided
-            });
+        if lagging_count > min_lagging_count {
+            CopyMode::CatchingUp
+        } else if write_coverage >= MIN_WRITE_COVERAGE
+            && replicator.budgets.can_afford_copies(compute_time_s)
+        {
+            CopyMode::Complete
+        } else {
+            CopyMode::Divided
+        }
     }
 
-    fn update_price(&mut self) {
+    fn update_flash_price(&mut self) {
         let replicator = &self.replicator;
         let staged_blocks = replicator.cache.lock_memory_tier().list_staged();
         let staged_bytes: u64 = staged_blocks
@@ -417,9 +424,11 @@ impl Planner {
             .saturating_sub(replicator.cache.budget_bytes());
         // As the budgets run out, a copy must be more valuable than a growing share of the stored
         // blocks. That leaves budget for new templates. See journal/local-valuation.md.
-        let surplus_bytes =
-            replicator.budgets.get_scarcity() * replicator.env.store.get_used_bytes() as f64;
-        self.price = match needed_bytes {
+        // A cache that holds most templates displaces only worthless blocks, and has the write price.
+        let is_flash_scarce = replicator.advertisements.is_flash_scarce();
+        let surplus_bytes = f64::from(is_flash_scarce)
+            * replicator.budgets.get_scarcity() * replicator.env.store.get_used_bytes() as f64;
+        self.flash_price = match needed_bytes {
             0 => 0.0,
             _ => {
                 COPY_FACTOR
@@ -429,22 +438,16 @@ impl Planner {
                     )
             }
         };
-        let allowance = replicator.compute_edit_allowance();
-        self.edit_price = allowance.map_or(0.0, |(key_hashes, allowed_bytes)| {
-            let mut blocks = replicator.evictor.rank_blocks(&staged_blocks);
-            blocks.retain(|block| key_hashes.contains(&block.id.key.to_key_hash()));
-            let held_bytes: u64 = blocks.iter().map(|block| block.size_bytes).sum();
-            COPY_FACTOR * compute_price(&blocks, held_bytes.saturating_sub(allowed_bytes as u64))
-        });
     }
 
-    fn evaluate_copies(&self, templates: &[Arc<Advertisement>]) -> Vec<Option<CopyGain>> {
+    fn evaluate_copies(&self, templates: &[Arc<Advertisement>]) -> Vec<Option<PlannedCopy>> {
         if templates.is_empty() {
             return Vec::new();
         }
         let replicator = &self.replicator;
         let valuation = Valuation::new(&replicator.valuator);
         let staged_hashes = replicator.cache.lock_memory_tier().list_staged_hashes();
+        let is_divided = replicator.saver.get_copy_mode() == CopyMode::Divided;
         let evaluate_copy = |template: &Arc<Advertisement>| {
             // Without a certificate, as after an upgrade, stored blocks serve no neighbor.
             let is_signed = !replicator.env.policy.attests
@@ -457,18 +460,29 @@ impl Planner {
                     && (staged_hashes.contains(key_hash)
                         || replicator.env.store.contains_hash(*key_hash))
             };
-            let price = match replicator.has_edited_base(template) {
-                true => self.price.max(self.edit_price),
-                false => self.price,
-            };
-            let min_gain = price * COPY_OVERHEAD_TOKENS;
-            let copy = valuation.evaluate_copy(template, price, min_gain, is_held);
-            (copy.gain > min_gain
-                && !replicator
-                    .templates
-                    .library()
-                    .is_withdrawn(&template.version.id))
-            .then_some(copy)
+            let min_gain = self.flash_price * COPY_OVERHEAD_TOKENS;
+            let CopyGain {
+                gain,
+                token_count,
+                blocks,
+            } = valuation.evaluate_copy(template, self.flash_price, min_gain, is_held);
+            let is_withdrawn = || (replicator.templates.library()).is_withdrawn(&template.version.id);
+            (gain > min_gain && !is_withdrawn()).then_some(())?;
+            let is_elected = is_divided && replicator.is_elected(template);
+            let mut price = self.write_price;
+            if is_elected {
+                price = price.min(ELECTED_PRICE_SHARE * gain / token_count as f64);
+            }
+            let is_begun = template.key_hashes.iter().any(is_held);
+            let min_value = price * if is_begun { COMPLETION_FACTOR } else { 1.0 };
+            (blocks.iter().any(|(.., value)| *value > min_value)).then(|| PlannedCopy {
+                gain,
+                token_count,
+                is_elected,
+                omitted_blocks: (blocks.iter())
+                    .filter_map(|(key_hash, _, value)| (*value < price).then_some(*key_hash))
+                    .collect(),
+            })
         };
         templates.iter().map(evaluate_copy).collect()
     }
@@ -479,10 +493,9 @@ impl Planner {
         let is_divided = mode == CopyMode::Divided;
         for (template, copy) in templates.iter().zip(self.evaluate_copies(&templates)) {
             let previous = self.candidates.remove(&template.version);
-            let Some(CopyGain { gain, token_count }) = copy else {
+            let Some(PlannedCopy { gain, token_count, is_elected, .. }) = copy else {
                 continue;
             };
-            let is_elected = is_divided && replicator.is_elected(template);
             let draw_due_time = || {
                 let attempt_count = self
                     .attempt_counts
@@ -539,14 +552,13 @@ impl Planner {
         let replicator = self.replicator.clone();
         let (advertiser, advertisement) = replicator.advertisements.get_advertisement(&version)?;
         let evaluate_copy = || {
-            let copy = self.evaluate_copies(std::slice::from_ref(&advertisement))[0];
+            let copy = (self.evaluate_copies(std::slice::from_ref(&advertisement))).remove(0);
             copy.filter(|_| replicator.budgets.has_replica_budget())
         };
-        let size_bytes =
-            evaluate_copy()?.token_count * replicator.env.model_info.state_bytes_per_token;
+        let copy = evaluate_copy()?;
+        let size_bytes = copy.token_count * replicator.env.model_info.state_bytes_per_token;
         if !{ (replicator.cache.lock_memory_tier()).has_staging_room(size_bytes) } {
             replicator.saver.move_staged_blocks_to_flash().await;
-            evaluate_copy()?;
         }
         let attempt_count = self.attempt_counts.get(&version).unwrap_or(&0) + 1;
         self.attempt_counts.insert(version, attempt_count);
@@ -578,10 +590,11 @@ impl Planner {
             Advertisement::new(version, template.base, &template.layout).key_hashes
                 == advertisement.key_hashes
         })?;
-        let used_time_s = replicator
-            .work
-            .run_job(Purpose::Replica, template.clone())
-            .await;
+        let job = BackgroundJob {
+            omitted_blocks: copy.omitted_blocks,
+            ..BackgroundJob::new(Purpose::Replica, template.clone())
+        };
+        let used_time_s = replicator.work.run_background_job(job).await;
         let is_interrupted = replicator.env.policy.attests
             && !replicator.templates.library().has_certificate(version);
         if let Some(count) = self
@@ -608,8 +621,8 @@ impl Planner {
             replicator.certifier.start_certification(template, None);
         }
         // One copy hardly changes the price in a large cache.
-        if self.price == 0.0 || size_bytes as u64 > replicator.cache.budget_bytes() / 64 {
-            self.update_price();
+        if self.flash_price == 0.0 || size_bytes as u64 > replicator.cache.budget_bytes() / 64 {
+            self.update_flash_price();
         }
         Some(())
     }

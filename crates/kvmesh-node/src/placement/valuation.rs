@@ -4,12 +4,13 @@
 use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use derive_new::new;
 use kvmesh_core::catalog::RankedSummaries;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, KeyHash};
-use kvmesh_core::placement::{BlockSupply, Neighborhood, TemplateDemand, compute_wait_cost};
+use kvmesh_core::placement::{BlockSupply, DESIGNATION_PERIOD, Neighborhood, TemplateDemand, compute_wait_cost, is_designated_holder};
 use kvmesh_core::template::Advertisement;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -34,6 +35,16 @@ pub struct Valuator {
     env: Arc<Environment>,
     cache: Arc<BlockCache>,
     advertisements: Arc<Advertisements>,
+    #[new(default)]
+    uses_designated_holders: AtomicBool,
+}
+
+impl Valuator {
+    /// For boxes that all copy most of every template. They do so at the same time, and so would
+    /// all omit the same blocks if they went by each other's summaries.
+    pub fn set_designated_holder_use(&self, is_used: bool) {
+        (self.uses_designated_holders).store(is_used, Ordering::Relaxed);
+    }
 }
 
 /// A snapshot of what the value of a block depends on.
@@ -46,15 +57,18 @@ pub struct Valuation<'a> {
     neighborhood: Neighborhood,
     total_use_count: f64,
     pinned_blocks: Arc<BTreeSet<KeyHash>>,
+    uses_designated_holders: bool,
 }
 
 /// What a copy of a template would add to this box's cache.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct CopyGain {
     /// The fall of the wait cost, less the price of the flash.
     pub gain: f64,
     /// The missing tokens, all of which are computed.
     pub token_count: usize,
+    /// The stored tokens and the value per token of each missing block.
+    pub blocks: Vec<(KeyHash, usize, f64)>,
 }
 
 impl<'a> Valuation<'a> {
@@ -62,7 +76,9 @@ impl<'a> Valuation<'a> {
         let peers = (valuator.env.peers.as_ref())
             .filter(|_| valuator.env.policy.fetch_mode != FetchMode::Disabled);
         let neighbor_rates = peers.map_or_else(Vec::new, |_| valuator.env.list_neighbor_rates());
-        let distant_bytes_per_s = peers.and_then(|peers| {
+        let uses_designated_holders = valuator.uses_designated_holders.load(Ordering::Relaxed);
+        // A wait for a few blocks is not worth the airtime of a distant transfer.
+        let distant_bytes_per_s = peers.filter(|_| !uses_designated_holders).and_then(|peers| {
             peers
                 .neighbors
                 .get_position()
@@ -79,7 +95,9 @@ impl<'a> Valuation<'a> {
                 valuator
                     .env
                     .convert_to_tokens(distant_bytes_per_s.unwrap_or(0.0)),
-            ),
+            )
+            .with_import_time(valuator.env.model_info.import_s_per_token),
+            uses_designated_holders,
             neighbor_rates,
             summaries: OnceCell::new(),
             total_use_count: valuator.advertisements.get_index().total_use_count + prior_use_count,
@@ -105,18 +123,30 @@ impl<'a> Valuation<'a> {
         };
         let summaries =
             (self.summaries).get_or_init(|| peers.summaries.rank_summaries(&self.neighbor_rates));
+        let is_designated = |id: &NodeId| {
+            self.uses_designated_holders && is_designated_holder(&template.version.id, id)
+        };
+        let is_designated_locally = is_designated(&self.valuator.env.local_id());
+        let designated_rate = (self.neighbor_rates.iter().find(|(id, _)| is_designated(id)))
+            .map_or(0.0, |(_, rate)| *rate);
         let create_supply = |&(key_hash, token_count, stored_token_count)| BlockSupply {
             token_count,
             stored_token_count,
             is_local: is_held(&key_hash),
-            neighbor_tokens_per_s: summaries
-                .find_first_holder(key_hash)
-                .map_or(0.0, |(_, rate)| rate),
+            neighbor_tokens_per_s: match is_designated_locally {
+                true => 0.0,
+                false => (summaries.find_first_holder(key_hash))
+                    .map_or(designated_rate, |(_, rate)| rate.max(designated_rate)),
+            },
         };
         let supply: Vec<_> = blocks.iter().map(create_supply).collect();
         let use_count = f64::from(template.use_count) + PRIOR_USE_COUNT;
+        let box_count = match is_designated_locally {
+            true => f64::from(DESIGNATION_PERIOD),
+            false => 1.0,
+        };
         let demand = TemplateDemand {
-            mesh_share: use_count / self.total_use_count,
+            mesh_share: box_count * use_count / self.total_use_count,
             preference_share: self
                 .valuator
                 .cache
@@ -158,20 +188,37 @@ impl<'a> Valuation<'a> {
         } else {
             min_gain + price * min_token_count as f64
         };
-        let gains = (self
+        let blocks: Vec<_> = (self
             .evaluate_template(template, min_saving, |_| true)
             .into_iter())
         .filter(|(key_hash, ..)| missing_blocks.iter().any(|block| block.0 == *key_hash))
-        .map(|(_, token_count, value)| {
-            token_count as f64 * (value + reserve_value - price).max(0.0)
-        });
+        .map(|(key_hash, token_count, value)| (key_hash, token_count, value + reserve_value))
+        .collect();
+        let gains = (blocks.iter())
+            .map(|(_, token_count, value)| *token_count as f64 * (value - price).max(0.0));
         CopyGain {
             gain: gains.sum(),
+            blocks,
             token_count: missing_blocks
                 .iter()
                 .map(|(.., token_count)| token_count)
                 .sum(),
         }
+    }
+
+    /// The value per token of the blocks of `templates`, if this box held them all.
+    pub fn evaluate_complete_copies(
+        &self,
+        templates: &[Arc<Advertisement>],
+    ) -> FxHashMap<KeyHash, f64> {
+        let mut values = FxHashMap::default();
+        for template in templates {
+            let reserve_value = self.evaluate_reserve(template, false);
+            for (key_hash, _, value) in self.evaluate_template(template, 0.0, |_| true) {
+                *values.entry(key_hash).or_default() += value + reserve_value;
+            }
+        }
+        values
     }
 
     /// The value per token of each of `blocks`, if this box holds them all.

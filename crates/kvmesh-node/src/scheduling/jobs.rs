@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::fetch::Lookup;
+use kvmesh_core::key::KeyHash;
 use kvmesh_core::layout::{KeySpace, Layout};
 use kvmesh_core::trace::LookupId;
 use kvmesh_engine::{Prompt, Sampling};
@@ -145,6 +146,8 @@ pub struct BackgroundJob {
     pub template: Option<Arc<Template>>,
     /// Audited even if their blocks were not cached.
     pub fetched_headers: Vec<Arc<AcceptedHeader>>,
+    /// Computed and signed like the others, but not worth a write.
+    pub omitted_blocks: Vec<KeyHash>,
     /// Fires when the job has ended or was dropped.
     pub finished: Option<DropGuard>,
     /// The engine time of its runs so far.
@@ -158,6 +161,7 @@ impl BackgroundJob {
             layout: template.layout.clone(),
             template: Some(template),
             fetched_headers: Vec::new(),
+            omitted_blocks: Vec::new(),
             finished: None,
             compute_time_s: Arc::default(),
         }

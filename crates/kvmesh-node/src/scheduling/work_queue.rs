@@ -72,11 +72,16 @@ impl WorkQueue {
     /// Returns the job's engine time in seconds, when this box has computed and signed `template`, or
     /// has skipped the job.
     pub async fn run_job(&self, purpose: Purpose, template: Arc<Template>) -> f64 {
+        (self.run_background_job(BackgroundJob::new(purpose, template))).await
+    }
+
+    /// Like [`WorkQueue::run_job`], for a job with options.
+    pub async fn run_background_job(&self, job: BackgroundJob) -> f64 {
         let (finished, compute_time_s) = (CancellationToken::new(), Arc::new(Mutex::new(0.0)));
         self.push_background_job(BackgroundJob {
             finished: Some(finished.clone().drop_guard()),
             compute_time_s: compute_time_s.clone(),
-            ..BackgroundJob::new(purpose, template)
+            ..job
         });
         finished.cancelled().await;
         *compute_time_s.lock()
