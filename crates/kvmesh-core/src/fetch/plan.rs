@@ -91,6 +91,8 @@ pub struct Plan {
     /// They get no request in this round, which leaves the time to the others.
     deferred_holders: BTreeSet<NodeId>,
     pub is_overlapped: bool,
+    /// How many more fetched tokens can wait for the engine.
+    pub free_token_count: usize,
     pub lookup: Lookup,
 }
 
@@ -120,6 +122,7 @@ impl Plan {
             productive_holders: BTreeSet::new(),
             deferred_holders: BTreeSet::new(),
             is_overlapped,
+            free_token_count: usize::MAX,
             lookup: Lookup::default(),
         }
     }
@@ -295,19 +298,25 @@ impl Plan {
         let first_index = options.iter().position(|(_, holders)| {
             !self.is_overlapped || holders[0].1 >= SIMILAR_RATE_FACTOR * best_rate
         })?;
-        let (_, first_holders) = &options[first_index];
-        let (holder, rate) = first_holders[0];
+        let (holder, rate) = options[first_index].1[0];
         let is_good_holder = |holders: &[(NodeId, f64)]| {
             holders.iter().any(|(other, _)| *other == holder)
                 && rate >= SIMILAR_RATE_FACTOR * holders[0].1
         };
-        let blocks: Vec<_> = (options[first_index..].iter())
+        let mut window: Vec<_> = (options[first_index..].iter())
             .take_while(|(_, holders)| is_good_holder(holders))
-            .map(|(block, _)| *block)
             .collect();
+        // The blocks at the back would fill the buffer until the engine has computed all others.
+        let count_tokens = |block: &SharedBlock| block.needed_slices.len() * SLICE_TOKENS;
+        let mut token_count: usize = window.iter().map(|(block, _)| count_tokens(block)).sum();
+        while self.is_overlapped && token_count > self.free_token_count && window.len() > 1 {
+            token_count -= count_tokens(window.remove(0).0);
+        }
+        let first_holders = &window[0].1;
+        let blocks: Vec<_> = window.iter().map(|(block, _)| *block).collect();
         let has_alternative = !self.busy_holders.contains(&holder)
             && self.lookup.count_free_contacts() >= 2
-            && (first_holders.get(1))
+            && (first_holders.iter().find(|(other, _)| *other != holder))
                 .is_some_and(|(_, other_rate)| *other_rate >= SIMILAR_RATE_FACTOR * rate);
         if !self.is_worth_airtime(&holder, self.rates[&holder]) {
             return None;

@@ -339,7 +339,8 @@ impl Advertisements {
     pub fn is_flash_scarce(&self) -> bool {
         let token_count = self.index.lock().marked_token_count
             + self.templates.get_published_index().count_tokens();
-        MIN_FLASH_COVERAGE * token_count as f64 > self.env.convert_to_tokens(self.cache.budget_bytes() as f64)
+        MIN_FLASH_COVERAGE * token_count as f64
+            > self.env.convert_to_tokens(self.cache.budget_bytes() as f64)
     }
 
     /// The number of uses that one stands for. Those of a popular template are sampled by their

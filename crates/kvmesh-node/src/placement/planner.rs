@@ -365,7 +365,8 @@ impl Planner {
         (replicator.valuator).set_designated_holder_use(mode != CopyMode::Divided);
         self.update_flash_price();
         // A small cache is limited by its size long before.
-        let is_small = MAX_REFILL_COUNT * (replicator.cache.budget_bytes() as f64) < available_bytes;
+        let is_small =
+            MAX_REFILL_COUNT * (replicator.cache.budget_bytes() as f64) < available_bytes;
         self.write_price = match is_small {
             true => 0.0,
             false => demand.compute_price(
@@ -374,7 +375,21 @@ impl Planner {
             ),
         };
         if std::env::var_os("TAIL_DEBUG").is_some() && replicator.env.local_id().0[0] < 2 {
-            eprintln!("DBG {:?} t {:.0} n {} avail {:.0} used {} cov {:.2} mode {} fp {:.3e} wp {:.3e} compute {:.0} debt {:.0?} cands {}", replicator.env.local_id(), replicator.env.get_uptime_s(), templates.len(), available_bytes/1e6, replicator.env.store.get_used_bytes()/1000000, demand.compute_coverage(), mode as u8, self.flash_price, self.write_price, replicator.env.lock_status().background_compute_s, replicator.pacer.get_debt(), self.candidates.len());
+            eprintln!(
+                "DBG {:?} t {:.0} n {} avail {:.0} used {} cov {:.2} mode {} fp {:.3e} wp {:.3e} compute {:.0} debt {:.0?} cands {}",
+                replicator.env.local_id(),
+                replicator.env.get_uptime_s(),
+                templates.len(),
+                available_bytes / 1e6,
+                replicator.env.store.get_used_bytes() / 1000000,
+                demand.compute_coverage(),
+                mode as u8,
+                self.flash_price,
+                self.write_price,
+                replicator.env.lock_status().background_compute_s,
+                replicator.pacer.get_debt(),
+                self.candidates.len()
+            );
         }
     }
 
@@ -427,7 +442,8 @@ impl Planner {
         // A cache that holds most templates displaces only worthless blocks, and has the write price.
         let is_flash_scarce = replicator.advertisements.is_flash_scarce();
         let surplus_bytes = f64::from(is_flash_scarce)
-            * replicator.budgets.get_scarcity() * replicator.env.store.get_used_bytes() as f64;
+            * replicator.budgets.get_scarcity()
+            * replicator.env.store.get_used_bytes() as f64;
         self.flash_price = match needed_bytes {
             0 => 0.0,
             _ => {
@@ -466,7 +482,8 @@ impl Planner {
                 token_count,
                 blocks,
             } = valuation.evaluate_copy(template, self.flash_price, min_gain, is_held);
-            let is_withdrawn = || (replicator.templates.library()).is_withdrawn(&template.version.id);
+            let is_withdrawn =
+                || (replicator.templates.library()).is_withdrawn(&template.version.id);
             (gain > min_gain && !is_withdrawn()).then_some(())?;
             let is_elected = is_divided && replicator.is_elected(template);
             let mut price = self.write_price;
@@ -493,7 +510,13 @@ impl Planner {
         let is_divided = mode == CopyMode::Divided;
         for (template, copy) in templates.iter().zip(self.evaluate_copies(&templates)) {
             let previous = self.candidates.remove(&template.version);
-            let Some(PlannedCopy { gain, token_count, is_elected, .. }) = copy else {
+            let Some(PlannedCopy {
+                gain,
+                token_count,
+                is_elected,
+                ..
+            }) = copy
+            else {
                 continue;
             };
             let draw_due_time = || {

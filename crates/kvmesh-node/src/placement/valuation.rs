@@ -10,7 +10,10 @@ use derive_new::new;
 use kvmesh_core::catalog::RankedSummaries;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, KeyHash};
-use kvmesh_core::placement::{BlockSupply, DESIGNATION_PERIOD, Neighborhood, TemplateDemand, compute_wait_cost, is_designated_holder};
+use kvmesh_core::placement::{
+    BlockSupply, DESIGNATION_PERIOD, Neighborhood, TemplateDemand, compute_wait_cost,
+    is_designated_holder,
+};
 use kvmesh_core::template::Advertisement;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -78,12 +81,14 @@ impl<'a> Valuation<'a> {
         let neighbor_rates = peers.map_or_else(Vec::new, |_| valuator.env.list_neighbor_rates());
         let uses_designated_holders = valuator.uses_designated_holders.load(Ordering::Relaxed);
         // A wait for a few blocks is not worth the airtime of a distant transfer.
-        let distant_bytes_per_s = peers.filter(|_| !uses_designated_holders).and_then(|peers| {
-            peers
-                .neighbors
-                .get_position()
-                .estimate_typical_bytes_per_s()
-        });
+        let distant_bytes_per_s = peers
+            .filter(|_| !uses_designated_holders)
+            .and_then(|peers| {
+                peers
+                    .neighbors
+                    .get_position()
+                    .estimate_typical_bytes_per_s()
+            });
         let rates: Vec<f64> = neighbor_rates.iter().map(|(_, rate)| *rate).collect();
         // Without a prior, the first templates would seem more popular than this box's own texts.
         let prior_use_count = valuator.env.count_members() as f64;

@@ -64,7 +64,11 @@ impl WriteForecast {
     ) -> WriteDemand {
         let is_stored = |key_hash: &KeyHash| env.store.contains_hash(*key_hash);
         // An edit hides a template until its new advertisement arrives.
-        if self.edit_times.values().all(|time| time.elapsed() > NOVELTY_HALF_LIFE) {
+        if self
+            .edit_times
+            .values()
+            .all(|time| time.elapsed() > NOVELTY_HALF_LIFE)
+        {
             let ids = BTreeSet::from_iter(templates.iter().map(|template| template.version.id));
             self.appearance_times.retain(|id, _| ids.contains(id));
         }
@@ -78,7 +82,10 @@ impl WriteForecast {
             let appearance_time = (self.appearance_times.entry(template.version.id))
                 .or_insert_with(|| (!template.key_hashes.iter().any(is_stored)).then(Instant::now));
             let novelty = appearance_time.map_or(0.0, |time| {
-                compute_decay_factor(time.elapsed().as_secs_f64(), NOVELTY_HALF_LIFE.as_secs_f64())
+                compute_decay_factor(
+                    time.elapsed().as_secs_f64(),
+                    NOVELTY_HALF_LIFE.as_secs_f64(),
+                )
             });
             let edit_recency = self.get_edit_recency(template);
             for (key_hash, _, token_count) in template.iter_blocks() {

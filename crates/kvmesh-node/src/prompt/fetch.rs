@@ -259,6 +259,9 @@ impl FetchSession<'_> {
         if is_disabled || is_congested || self.fetch.buffer.is_full() {
             return None;
         }
+        let model_info = &self.fetch.fetcher.env.model_info;
+        let bytes_per_token = model_info.state_bytes_per_token - model_info.padding_bytes_per_token;
+        self.plan.free_token_count = self.fetch.buffer.count_free_bytes() / bytes_per_token.max(1);
         self.update_plan().start_transfer()
     }
 

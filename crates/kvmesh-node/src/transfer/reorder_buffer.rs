@@ -115,9 +115,13 @@ impl ReorderBuffer {
     }
 
     /// Waiting prompts leave half of the memory to the running one.
-    pub fn is_full(&self) -> bool {
+    pub fn count_free_bytes(&self) -> usize {
         let limit_bytes = self.max_buffered_bytes / if self.is_started() { 1 } else { 2 };
-        self.buffered_bytes.load(Ordering::Relaxed) >= limit_bytes
+        limit_bytes.saturating_sub(self.buffered_bytes.load(Ordering::Relaxed))
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.count_free_bytes() == 0
     }
 
     /// A suspended prompt may hold all the memory. Discards the first slices of `other`, which
