@@ -1,6 +1,7 @@
 //! Short prompts interrupt long ones, and no answer changes.
 
 use futures::future::join_all;
+use kvmesh_core::key::Scope;
 use kvmesh_engine::{OutputFormat, Sampling};
 use kvmesh_node::{CompletionEvent, CompletionRequest, Policy};
 use kvmesh_sim::run_simulation;
@@ -487,6 +488,23 @@ fn interrupted_prefill_that_exceeds_all_memory_is_not_repeated() {
     });
 }
 
+/// Box 0 loses the first 1,024 tokens of each long text. A requester then imports nothing for 256 s,
+/// so all that box 0 uploads in that time is in the requester's buffers.
+async fn remove_leading_blocks(mesh: &TestMesh) {
+    let store = mesh.nodes[0].store();
+    for block in store.list_blocks() {
+        if block.id.index < 4 && block.id.is_full() && block.id.scope == Scope::Shared {
+            store.remove(&block.id.key).await;
+        }
+    }
+    sleep_seconds(120).await;
+}
+
+async fn measure_uploaded_bytes(mesh: &TestMesh, delay_s: u64) -> u64 {
+    sleep_seconds(delay_s).await;
+    mesh.nodes[0].get_status().uploaded_bytes
+}
+
 #[test]
 fn fetched_state_of_all_prompts_has_one_memory_limit() {
     run_simulation(async {
@@ -507,19 +525,21 @@ fn fetched_state_of_all_prompts_has_one_memory_limit() {
             mesh.ask(0, create_marked_request(text)).await;
             sleep_seconds(60).await;
         }
+        remove_leading_blocks(&mesh).await;
         let answers = join_all(
             texts
                 .iter()
                 .map(|text| mesh.ask(1, create_marked_request(text))),
-        )
-        .await;
+        );
+        let (answers, uploaded_bytes) = futures::join!(answers, measure_uploaded_bytes(&mesh, 250));
+        let uploaded_mib = uploaded_bytes >> 20;
+        assert!(
+            (31..=33).contains(&uploaded_mib),
+            "uploaded_mib is {uploaded_mib}"
+        );
         for answer in answers {
-            // A transfer runs from the back, so the engine imports all of it at once.
             let fetched_mib = (answer.sources.fetched_tokens * 23_040) >> 20;
-            assert!(
-                (15..=33).contains(&fetched_mib),
-                "fetched_mib is {fetched_mib}"
-            );
+            assert!(fetched_mib >= 15, "fetched_mib is {fetched_mib}");
         }
     });
 }
@@ -544,13 +564,20 @@ fn full_buffer_of_a_suspended_prompt_blocks_no_other_fetch() {
             mesh.ask(0, request.clone()).await;
             sleep_seconds(60).await;
         }
-        let (long, short) = futures::join!(mesh.ask(1, long), ask_after(&mesh, 1, 200.0, short));
+        remove_leading_blocks(&mesh).await;
+        let (long, short, uploaded_bytes) = futures::join!(
+            mesh.ask(1, long),
+            ask_after(&mesh, 1, 200.0, short),
+            measure_uploaded_bytes(&mesh, 199)
+        );
         assert!(short.ttft_s < 30.0, "{short:?}");
         // The limit of 32 MiB holds 1,456 tokens.
+        let buffered_count = uploaded_bytes / 23_040;
         assert!(
-            (1400..1500).contains(&long.sources.fetched_tokens),
-            "{long:?}"
+            (1400..1500).contains(&buffered_count),
+            "buffered_count is {buffered_count}"
         );
+        assert!(long.sources.fetched_tokens >= 1400, "{long:?}");
     });
 }
 
