@@ -356,3 +356,19 @@ fn slow_import_overlaps_with_the_transfer() {
         assert!(slow.ttft_s < instant.ttft_s + import_s / 2.0);
     }
 }
+
+#[test]
+fn template_beyond_the_buffer_is_fetched_nearly_as_fast_as_one_that_fits() {
+    let [small, large] = [2 << 20, 32 << 20].map(|max_fetched_bytes| {
+        run_simulation(async move {
+            let mut settings = create_settings(Policy::NO_REPLICATION);
+            settings.engine.profile.max_fetched_bytes = max_fetched_bytes;
+            let text = create_text_with_verifier(2, 3000);
+            let (mesh, _) = start_with_holder(3, settings, &text).await;
+            mesh.ask(1, create_marked_request(&text)).await
+        })
+    });
+    // The small buffer holds 512 tokens.
+    assert!(small.sources.fetched_tokens > 1500, "{small:?}");
+    assert!(small.ttft_s < 1.2 * large.ttft_s, "{small:?} {large:?}");
+}

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kvmesh_core::budget::Budget;
+use kvmesh_core::key::Scope;
 use kvmesh_core::trace::Event;
 use kvmesh_net::mesh::MemberTopic;
 use kvmesh_net::transport::Service;
@@ -195,6 +196,38 @@ fn copies_share_summary_deltas() {
             .count();
         assert!(
             update_count < 50 * 24 * 40 / 4,
+            "update_count is {update_count}"
+        );
+    });
+}
+
+#[test]
+fn copies_beyond_the_memory_tier_share_summary_deltas() {
+    run_simulation(async {
+        let mut settings = Settings {
+            cache_budget_bytes: 1_000_000_000,
+            ..Settings::default()
+        };
+        // Holds one short text, and no long one.
+        settings.engine.profile.max_unsaved_bytes = 2 << 20;
+        let mesh = TestMesh::start(50, settings).await;
+        mesh.network.take_events();
+        let create_request = |index: usize| {
+            create_marked_request(&create_text(&format!("m{index}x"), [300, 700][index % 2]))
+        };
+        futures::future::join_all((0..20).map(|index| mesh.ask(index, create_request(index))))
+            .await;
+        sleep_seconds(900).await;
+        let (mut saved_count, mut update_count) = (0, 0);
+        for traced in mesh.network.take_events() {
+            saved_count += usize::from(
+                matches!(traced.event, Event::BlockSaved { id } if id.scope == Scope::Shared),
+            );
+            update_count += usize::from(matches!(traced.event, Event::SummaryUpdated { .. }));
+        }
+        assert_eq!(saved_count, 50 * 50);
+        assert!(
+            update_count < 50 * 24 * 20 / 2,
             "update_count is {update_count}"
         );
     });
@@ -470,6 +503,49 @@ fn copies_after_an_edit_leave_write_budget_for_the_next_edit() {
             assert!(
                 answer.sources.computed_tokens < 320,
                 "suffix {index}: {answer:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn write_budget_below_the_library_leaves_a_short_gap_in_each_template() {
+    const NODE_COUNT: usize = 25;
+    run_simulation(async {
+        let settings = Settings {
+            cache_budget_bytes: 1_000_000_000,
+            ..Settings::default()
+        };
+        let mut mesh = TestMesh::start(NODE_COUNT, settings).await;
+        let file = StateFile {
+            path: "state/spending",
+            header_order: HeaderOrder::ChecksumFirst,
+            max_read_count: 1,
+        };
+        // The templates take 100 MB.
+        let spending = (1e3, Budget::default(), vec![(800e6 - 82e6, 1e3)]);
+        for index in 0..NODE_COUNT {
+            mesh.network.kill_node(index);
+            (file.save(&mesh.network.get_disk(index), &spending).await).unwrap();
+            mesh.start_node_again(index).await;
+        }
+        sleep_seconds(120).await;
+        let requests = Vec::from_iter(
+            (0..20).map(|index| create_marked_request(&create_text(&format!("t{index}x"), 1220))),
+        );
+        for (index, request) in requests.iter().enumerate() {
+            mesh.ask(index, request.clone()).await;
+        }
+        sleep_seconds(7200).await;
+        for (index, request) in requests.iter().enumerate() {
+            let answer = mesh.ask(NODE_COUNT - 1 - index % 5, request.clone()).await;
+            assert!(
+                answer.sources.local_tokens >= 700,
+                "request {index}: {answer:?}"
+            );
+            assert!(
+                answer.sources.computed_tokens < 200,
+                "request {index}: {answer:?}"
             );
         }
     });

@@ -6,6 +6,7 @@ mod format;
 mod model;
 mod read_errors;
 mod recovery;
+mod staging;
 mod verification;
 
 use std::time::Duration;
