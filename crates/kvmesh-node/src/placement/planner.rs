@@ -374,23 +374,6 @@ impl Planner {
                 &replicator.sample_templates(&templates),
             ),
         };
-        if std::env::var_os("TAIL_DEBUG").is_some() && replicator.env.local_id().0[0] < 2 {
-            eprintln!(
-                "DBG {:?} t {:.0} n {} avail {:.0} used {} cov {:.2} mode {} fp {:.3e} wp {:.3e} compute {:.0} debt {:.0?} cands {}",
-                replicator.env.local_id(),
-                replicator.env.get_uptime_s(),
-                templates.len(),
-                available_bytes / 1e6,
-                replicator.env.store.get_used_bytes() / 1000000,
-                demand.compute_coverage(),
-                mode as u8,
-                self.flash_price,
-                self.write_price,
-                replicator.env.lock_status().background_compute_s,
-                replicator.pacer.get_debt(),
-                self.candidates.len()
-            );
-        }
     }
 
     fn select_copy_mode(&self, templates: &[Arc<Advertisement>], write_coverage: f64) -> CopyMode {
@@ -507,7 +490,6 @@ impl Planner {
     fn review_templates(&mut self, templates: Vec<Arc<Advertisement>>) {
         let replicator = &self.replicator;
         let mode = replicator.saver.get_copy_mode();
-        let is_divided = mode == CopyMode::Divided;
         for (template, copy) in templates.iter().zip(self.evaluate_copies(&templates)) {
             let previous = self.candidates.remove(&template.version);
             let Some(PlannedCopy {
@@ -534,9 +516,11 @@ impl Planner {
             };
             // Neighbors that divide the copies should start at different ends of their common list.
             // Otherwise a common order lets them share the texts that they relay.
-            let priority = match is_divided {
-                true => gain / token_count as f64 * replicator.env.lock_rng().random::<f64>(),
-                false => template.use_count.into(),
+            let value = gain / token_count as f64;
+            let priority = match mode {
+                CopyMode::Divided => value * replicator.env.lock_rng().random::<f64>(),
+                CopyMode::Complete => template.use_count.into(),
+                CopyMode::CatchingUp => value,
             };
             let has_text = || {
                 (replicator
@@ -602,11 +586,9 @@ impl Planner {
         let missing_blocks = (template.iter().flat_map(|template| &template.chain))
             .filter(|id| !replicator.cache.is_cached(id));
         let token_count = missing_blocks.map(|id| usize::from(id.token_count)).sum();
-        let mut charged_members = Vec::new();
-        for member in members {
-            if (replicator.member_shares).admit_member_job(member, token_count) {
-                charged_members.push(member);
-            }
+        for &member in &members {
+            // A verification may have spent the share during the text's transfer.
+            ((replicator.member_shares).admit_member_job(member, token_count)).then_some(())?;
             (replicator.member_shares).record_copy(member, advertisement.clone());
         }
         let template = template.filter(|template| {
@@ -627,7 +609,7 @@ impl Planner {
         {
             *count = MAX_INTERRUPTION_COUNT.min(*count);
         }
-        for member in charged_members.into_iter().filter(|_| is_interrupted) {
+        for member in members.into_iter().filter(|_| is_interrupted) {
             (replicator.member_shares).refund_member_job(member, token_count, used_time_s);
         }
         let is_needed_soon = replicator.advertisements.is_flash_scarce()

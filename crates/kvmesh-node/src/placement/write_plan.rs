@@ -14,7 +14,9 @@ use tokio::time::Instant;
 use super::valuation::Valuation;
 use crate::environment::Environment;
 
-/// A new template predicts another one like it, with a probability that halves in this time.
+/// A new template predicts this many others, and half as many after each half-life: together, the
+/// recent rate of new templates for about an hour. An overestimate only postpones the cheapest blocks.
+const NOVELTY_FACTOR: f64 = 2.5;
 const NOVELTY_HALF_LIFE: Duration = Duration::from_secs(1200);
 /// An edit predicts others within the period of the write budget, which void the same copies again.
 const EDIT_PERIOD: Duration = Duration::from_secs(86_400);
@@ -36,8 +38,22 @@ pub struct WriteDemand {
     /// The expected writes of each block and of its successors, in bytes.
     expected_bytes: FxHashMap<KeyHash, f64>,
     available_bytes: f64,
+    all_blocks: BlockSizes,
+    /// Those of the templates on recently edited texts.
+    edited_blocks: BlockSizes,
+}
+
+#[derive(Default)]
+struct BlockSizes {
     total_bytes: f64,
     missing_bytes: f64,
+}
+
+impl BlockSizes {
+    fn add_block(&mut self, size_bytes: f64, missing_bytes: f64) {
+        self.total_bytes += size_bytes;
+        self.missing_bytes += missing_bytes;
+    }
 }
 
 impl WriteForecast {
@@ -76,8 +92,7 @@ impl WriteForecast {
             available_bytes,
             ..WriteDemand::default()
         };
-        let (mut edited_blocks, mut edited_bytes, mut edit_budget_bytes) =
-            (Vec::new(), 0.0, available_bytes);
+        let mut edited_blocks = Vec::new();
         for template in templates {
             let appearance_time = (self.appearance_times.entry(template.version.id))
                 .or_insert_with(|| (!template.key_hashes.iter().any(is_stored)).then(Instant::now));
@@ -94,19 +109,25 @@ impl WriteForecast {
                 }
                 let size_bytes = (token_count * env.model_info.state_bytes_per_token) as f64;
                 let missing_bytes = size_bytes * f64::from(!is_stored(&key_hash));
-                (demand.expected_bytes).insert(key_hash, missing_bytes + novelty * size_bytes);
-                demand.total_bytes += size_bytes;
-                demand.missing_bytes += missing_bytes;
+                (demand.expected_bytes).insert(
+                    key_hash,
+                    missing_bytes + NOVELTY_FACTOR * novelty * size_bytes,
+                );
+                demand.all_blocks.add_block(size_bytes, missing_bytes);
                 if edit_recency > 0.0 {
                     edited_blocks.push((key_hash, edit_recency * size_bytes));
-                    edited_bytes += size_bytes;
-                    edit_budget_bytes += size_bytes - missing_bytes;
+                    demand.edited_blocks.add_block(size_bytes, missing_bytes);
                 }
             }
         }
         // A single edit is the usual case, so a budget that covers two gets spent on complete copies.
+        let BlockSizes {
+            total_bytes,
+            missing_bytes,
+        } = demand.edited_blocks;
+        let budget_bytes = available_bytes + total_bytes - missing_bytes;
         let edit_count =
-            (4.0 * edited_bytes / edit_budget_bytes - 1.0).clamp(1.0, MAX_EXPECTED_EDIT_COUNT);
+            (4.0 * total_bytes / budget_bytes - 1.0).clamp(1.0, MAX_EXPECTED_EDIT_COUNT);
         for (key_hash, size_bytes) in edited_blocks {
             *demand.expected_bytes.entry(key_hash).or_default() += edit_count * size_bytes;
         }
@@ -116,13 +137,15 @@ impl WriteForecast {
 
 impl WriteDemand {
     fn compute_affordable_share(&self) -> f64 {
-        (self.available_bytes / self.expected_bytes.values().sum::<f64>()).min(1.0)
+        (self.available_bytes / self.expected_bytes.values().sum::<f64>().max(1.0)).min(1.0)
     }
 
-    /// The share of all templates' bytes that this box has or can write.
+    /// The share of the bytes that this box has or can write: of all templates, or of those on edited
+    /// texts if that is lower.
     pub fn compute_coverage(&self) -> f64 {
-        let unaffordable_bytes = (1.0 - self.compute_affordable_share()) * self.missing_bytes;
-        1.0 - unaffordable_bytes / self.total_bytes.max(1.0)
+        let [all_share, edited_share] = [&self.all_blocks, &self.edited_blocks]
+            .map(|sizes| sizes.missing_bytes / sizes.total_bytes.max(1.0));
+        1.0 - (1.0 - self.compute_affordable_share()) * all_share.max(edited_share)
     }
 
     /// The value per token above which the expected writes fit the budget. `sample` has the

@@ -188,7 +188,18 @@ impl EngineSequence {
         if min_start > 0 {
             let mut ids = layout.list_blocks();
             ids.retain(|id| id.token_range().start < min_start);
-            self.cache_selected_blocks(ids).await?;
+            let blocks = self.cache_selected_blocks(ids).await?;
+            // The other prompt's blocks would displace a prefill that nearly fills the tier.
+            let max_bytes = self.cache.lock_memory_tier().capacity_bytes() / 2;
+            if answer.tokens.is_empty() && self.cache.count_payload_bytes(&blocks) > max_bytes {
+                let ids = blocks.iter().map(|block| *block.id()).collect();
+                self.cache.lock_usage().anticipate_first_use(layout, ids);
+                self.cache.request_write(WriteRequest {
+                    blocks,
+                    is_background: false,
+                    template_use: None,
+                });
+            }
         }
         // Flash can lose its blocks, so a client that still waits relies on them only as far as
         // needed to leave half of `max_tokens` for further snapshots.

@@ -618,3 +618,26 @@ fn resumed_prefill_does_not_wait_for_the_save_of_its_preemptor() {
         "{ttft_with_save_s} s against {ttft_without_save_s} s"
     );
 }
+
+#[test]
+fn suspended_prefill_that_fills_the_memory_tier_loses_no_block_to_its_preemptor() {
+    run_simulation(async {
+        let mut settings = Settings {
+            policy: Policy {
+                preempts: true,
+                ..Policy::LOCAL_ONLY
+            },
+            ..Settings::default()
+        };
+        // The tier holds 2,048 tokens.
+        settings.engine.profile.max_unsaved_bytes = 8 << 20;
+        settings.engine.profile.max_snapshot_tokens = 400;
+        let mesh = TestMesh::start(1, settings).await;
+        let long = create_marked_request(&create_text("long", 2400));
+        let short = create_request("short", 0);
+        let (long, short) = futures::join!(mesh.ask(0, long), ask_after(&mesh, 0, 53.0, short));
+        assert!(short.ttft_s < 1.5, "{short:?}");
+        // Computing takes 56.5 s, and the other answer under 2 s.
+        assert!(long.ttft_s < 59.5, "{long:?}");
+    });
+}

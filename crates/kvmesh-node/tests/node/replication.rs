@@ -523,7 +523,7 @@ fn write_budget_below_the_library_leaves_a_short_gap_in_each_template() {
             max_read_count: 1,
         };
         // The templates take 100 MB.
-        let spending = (1e3, Budget::default(), vec![(800e6 - 82e6, 1e3)]);
+        let spending = (1e3, Budget::default(), vec![(860e6 - 82e6, 1e3)]);
         for index in 0..NODE_COUNT {
             mesh.network.kill_node(index);
             (file.save(&mesh.network.get_disk(index), &spending).await).unwrap();
