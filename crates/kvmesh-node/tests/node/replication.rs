@@ -455,7 +455,7 @@ fn copies_after_an_edit_leave_write_budget_for_the_next_edit() {
             header_order: HeaderOrder::ChecksumFirst,
             max_read_count: 1,
         };
-        let spending = (1e3, Budget::default(), vec![(800e6 - REMAINING_BYTES, 1e3)]);
+        let spending = (1e3, Budget::default(), vec![(900e6 - REMAINING_BYTES, 1e3)]);
         for index in 0..NODE_COUNT {
             mesh.network.kill_node(index);
             (file.save(&mesh.network.get_disk(index), &spending).await).unwrap();

@@ -125,7 +125,7 @@ fn power_cut_keeps_the_blocks_reported_saved_and_leaves_no_staged_file() {
                 }
             }
         }));
-        sleep(Duration::from_millis(seed / 2 % 20)).await;
+        sleep(Duration::from_millis(seed / 2 % 30)).await;
         host.network.power_off_node(0);
         host.set_error_shares(0.0, 0.0);
         let saved_ids = BTreeSet::from_iter(host.network.take_events().into_iter().map(|traced| {
