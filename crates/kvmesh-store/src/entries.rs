@@ -15,6 +15,7 @@ use crate::cipher::ENCRYPTED_MAGIC;
 use crate::format::{BLOCK_DIRECTORY, FileName, decode_block_file, encode_block_file};
 use crate::index::Entry;
 use crate::migration::COPY_SUFFIX;
+use crate::staging::STAGING_SUFFIX;
 use crate::state::{ReadError, StoreState};
 use crate::{StoreError, StoredBlock};
 
@@ -226,7 +227,7 @@ pub(crate) async fn remove_stale_file(store: Arc<StoreState>, path: String, size
         let block_path = store.get_path(entry.block.id);
         match path.strip_prefix(&block_path) {
             Some("") => return,
-            Some(TEMPORARY_SUFFIX) if entry.is_staged => return,
+            Some(STAGING_SUFFIX) if entry.is_staged => return,
             Some(COPY_SUFFIX) if store.may_be_plaintext(&block_path) => {
                 return store.sweep_request.notify_one();
             }
@@ -243,8 +244,9 @@ pub(crate) async fn remove_stale_file(store: Arc<StoreState>, path: String, size
     store.remove_file(&path, size_bytes).await;
 }
 
-/// `path` is a block's file, its copy, or the temporary file of either.
+/// `path` is a block's file, its staged file, its copy, or a temporary file of those.
 pub(crate) fn parse_block_id(path: &str) -> Option<BlockId> {
-    let name = path[BLOCK_DIRECTORY.len() + 1..].trim_end_matches(TEMPORARY_SUFFIX);
+    let name = path[BLOCK_DIRECTORY.len() + 1..].trim_end_matches(STAGING_SUFFIX);
+    let name = name.trim_end_matches(TEMPORARY_SUFFIX);
     Some(FileName::parse(name.trim_end_matches(COPY_SUFFIX))?.id)
 }

@@ -34,6 +34,8 @@ pub(crate) struct Index {
     pub reserved_bytes: u64,
     /// The size of each file whose deletion failed, by path.
     pub undeleted_files: BTreeMap<String, u64>,
+    /// The lower generations are those of the files that the start found.
+    pub recovered_count: u64,
     next_generation: u64,
     subscribers: Vec<mpsc::UnboundedSender<StoreChange>>,
 }
@@ -109,6 +111,10 @@ impl Index {
         };
         self.entries.insert(block.id.key, entry);
         self.staged_keys.insert(block.id.key);
+    }
+
+    pub fn finish_recovery(&mut self) {
+        self.recovered_count = self.next_generation;
     }
 
     /// In the order of their keys.

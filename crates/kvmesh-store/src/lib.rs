@@ -7,7 +7,7 @@
 //! | Event | Result |
 //! | --- | --- |
 //! | Power cut during a save | The block is absent or intact |
-//! | Restart before a staged block is saved | The block is absent |
+//! | Power cut before a staged block is saved | The block is absent or still staged |
 //! | Failed write or fsync | The file is deleted |
 //! | Damaged or missing file | The block is removed when it is next read |
 //! | Any other read error, or a timeout | The block is a miss until a background task has read and saved it again |

@@ -14,6 +14,7 @@ use crate::entries::{parse_block_id, remove_stale_file};
 use crate::format::{BLOCK_DIRECTORY, FileName};
 use crate::free_space::follow_free_space;
 use crate::migration::COPY_SUFFIX;
+use crate::staging::STAGING_SUFFIX;
 use crate::state::StoreState;
 
 /// Leaves a failing disk time to recover.
@@ -51,6 +52,7 @@ async fn index_files(store: &Arc<StoreState>, files: Vec<FileEntry>) {
     *store.unchecked_paths.lock() = paths
         .filter(|path| parse_block_id(path).is_some_and(|id| id.scope == Scope::Private))
         .collect();
+    let staged_blocks = list_staged_files(store, &files);
     let (mut blocks, mut stale_files) = classify_files(store, files);
     // The start of a prefix is verified first.
     blocks.sort_by_key(|block| (block.id.index, block.id.scope));
@@ -64,6 +66,14 @@ async fn index_files(store: &Arc<StoreState>, files: Vec<FileEntry>) {
             kept_ids.push(block.id);
         }
     }
+    // Their files are among `stale_files`, but are kept for as long as they have an entry.
+    for block in staged_blocks {
+        let mut index = store.index.lock();
+        if index.get(&block.id.key).is_none() {
+            index.insert_staged(block);
+        }
+    }
+    store.index.lock().finish_recovery();
     follow_free_space(store).await;
     if kept_ids.iter().any(|id| id.scope == Scope::Private) {
         // After an error, each read of a private block tries again.
@@ -130,6 +140,19 @@ fn classify_files(store: &StoreState, files: Vec<FileEntry>) -> (Vec<StoredBlock
         }
     }
     (blocks, stale_files)
+}
+
+fn list_staged_files(store: &StoreState, files: &[FileEntry]) -> Vec<StoredBlock> {
+    let parse_file = |file: &FileEntry| {
+        let name = FileName::parse(file.name.strip_suffix(STAGING_SUFFIX)?)?;
+        (name.has_fingerprint(&store.config.fingerprint) && name.id.scope == Scope::Shared).then(
+            || StoredBlock {
+                id: name.id,
+                size_bytes: store.add_padding(file.size_bytes, &name.id),
+            },
+        )
+    };
+    files.iter().filter_map(parse_file).collect()
 }
 
 async fn remove_stale_files(store: &Arc<StoreState>, files: Vec<StaleFile>) {

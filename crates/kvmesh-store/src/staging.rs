@@ -1,6 +1,6 @@
 //! Staged blocks: shared blocks in temporary files, which wait to be saved together.
 //!
-//! They can be read and count against the budget, but are not announced, and a restart deletes them.
+//! They can be read and count against the budget, but are not announced, and a power cut may lose them.
 
 use std::io;
 use std::sync::Arc;
@@ -8,16 +8,19 @@ use std::sync::Arc;
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::key::BlockId;
 use kvmesh_core::trace::Event;
-use kvmesh_platform::{Disk, TEMPORARY_SUFFIX};
+use kvmesh_platform::{Disk, ReadPriority, TEMPORARY_SUFFIX};
 
 use crate::format::{BLOCK_DIRECTORY, encode_block_file};
 use crate::index::Entry;
 use crate::state::StoreState;
 use crate::{StoreError, StoredBlock};
 
+/// A file gets this suffix after the fsync of its content. Earlier releases delete it.
+pub(crate) const STAGING_SUFFIX: &str = ".staged.tmp";
+
 impl StoreState {
     pub fn get_staging_path(&self, id: BlockId) -> String {
-        self.get_path(id) + TEMPORARY_SUFFIX
+        self.get_path(id) + STAGING_SUFFIX
     }
 
     pub async fn stage_block(
@@ -34,9 +37,16 @@ impl StoreState {
         }
         self.reserve_bytes(size_bytes)?;
         let (disk, path) = (&self.platform.disk, self.get_staging_path(id));
-        let result = disk.write(&path, encode_block_file(block), true).await;
+        let temporary_path = self.get_path(id) + TEMPORARY_SUFFIX;
+        let write = async {
+            (disk.write(&temporary_path, encode_block_file(block), true)).await?;
+            disk.rename(&temporary_path, &path).await
+        };
+        let result = write.await;
         if result.is_err() {
-            self.remove_file(&path, 0).await;
+            self.remove_file(&temporary_path, 0).await;
+            // The rename may have succeeded.
+            self.sweep_request.notify_one();
         }
         let mut index = self.index.lock();
         index.reserved_bytes -= size_bytes;
@@ -49,6 +59,14 @@ impl StoreState {
     /// Announces all blocks in one instant. After an error, they are removed.
     pub async fn save_staged_blocks(self: &Arc<Self>) -> io::Result<()> {
         let (mut entries, mut guards) = (self.index.lock().list_staged(), Vec::new());
+        let recovered_count = self.index.lock().recovered_count;
+        for entry in entries
+            .iter()
+            .filter(|entry| entry.generation < recovered_count)
+        {
+            // Removes the block unless it is intact.
+            self.read_entry(*entry, ReadPriority::Background).await;
+        }
         // In the order of the keys. All other operations hold one lock at a time.
         for entry in &entries {
             guards.push(self.lock_file(&entry.block.id.key).await);

@@ -81,7 +81,9 @@ impl Saver {
             };
             let payload_bytes = self.cache.count_payload_bytes(&blocks);
             // A prompt that uses a staged copy, perhaps before private text, does not hasten its delta.
-            blocks.retain(|block| !self.cache.lock_memory_tier().is_staged(block.id()));
+            if mode != WriteMode::Staging {
+                blocks.retain(|block| !self.cache.lock_memory_tier().is_staged(block.id()));
+            }
             // Staged copies share the delta that this save causes anyway.
             if self.write_blocks(blocks, mode).await && mode != WriteMode::Staging {
                 self.save_group(false).await;
@@ -118,7 +120,7 @@ impl Saver {
                     let _ = timeout_at(deadline, cache.wait_for_staging_change()).await;
                     continue;
                 }
-                self.save_staged_blocks().await;
+                self.save_group(true).await;
                 break;
             }
         }
@@ -164,10 +166,6 @@ impl Saver {
         self.cache.lock_memory_tier().unstage_blocks(&blocks);
     }
 
-    pub async fn save_staged_blocks(&self) {
-        self.save_group(true).await;
-    }
-
     async fn save_group(&self, needs_delta: bool) {
         self.move_staged_blocks_to_flash().await;
         let _writer = self.writer.lock().await;
@@ -210,7 +208,11 @@ impl Saver {
         }
         self.env.store.retry_deletions().await;
         let plan = self.evictor.plan_admission(&blocks);
-        blocks.retain(|block| plan.admitted_keys.contains(&block.id().key));
+        let is_admitted = |block: &VerifiedBlock| plan.admitted_keys.contains(&block.id().key);
+        // Flash is then about to evict the admitted blocks of that conversation too (P231).
+        let keeps_private_blocks =
+            (blocks.iter()).any(|block| block.id().scope == Scope::Private && !is_admitted(block));
+        blocks.retain(is_admitted);
         let holdings = self
             .rendezvous
             .list_holdings(plan.evicted_keys.iter().chain(&plan.admitted_keys));
@@ -232,7 +234,9 @@ impl Saver {
                 self.env.lock_status().failed_save_count += 1;
                 continue;
             }
-            self.cache.lock_memory_tier().remove(&block.id().key);
+            if !(keeps_private_blocks && block.id().scope == Scope::Private) {
+                self.cache.lock_memory_tier().remove(&block.id().key);
+            }
             let size_bytes = self.env.store.compute_size_bytes(block);
             self.env.lock_status().flash_written_bytes += size_bytes;
             if is_background {

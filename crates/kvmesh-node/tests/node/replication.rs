@@ -234,6 +234,22 @@ fn copies_beyond_the_memory_tier_share_summary_deltas() {
 }
 
 #[test]
+fn published_template_survives_a_crash_before_its_group_is_saved() {
+    run_simulation(async {
+        let mut mesh = TestMesh::start(50, Settings::default()).await;
+        let text = create_text("house", 600);
+        mesh.publish_template("house", &text).await;
+        sleep_seconds(25).await;
+        let is_staged = |index: &usize| !mesh.nodes[*index].store().list_staged_blocks().is_empty();
+        let index = (0..50).find(is_staged).unwrap();
+        mesh.network.kill_node(index);
+        mesh.start_node_again(index).await;
+        let answer = mesh.ask(index, create_request(&text, 0)).await;
+        assert!(answer.sources.local_tokens >= 600, "{answer:?}");
+    });
+}
+
+#[test]
 fn edit_drops_the_unsaved_copies_of_its_old_text() {
     run_simulation(async {
         let settings = Settings {

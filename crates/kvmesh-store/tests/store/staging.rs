@@ -49,6 +49,31 @@ fn staged_blocks_are_readable_and_announced_only_by_their_save() {
 }
 
 #[test]
+fn restart_keeps_staged_blocks_and_saves_only_the_intact_ones() {
+    run_simulation(async {
+        let host = Host::new(1);
+        let [damaged, intact @ ..] = stage_blocks(&host.open_store(CONFIG).await).await;
+        host.disk.set_file(
+            &host.disk.list_paths(&get_path(&damaged))[0],
+            "damaged".into(),
+        );
+        let store = host.open_store(CONFIG).await;
+        store.wait_until_verified().await;
+        assert!(store.read(&intact[0].id().key).await.is_some());
+        assert_eq!(list_announced_blocks(&store), []);
+        store.save_staged_blocks().await.unwrap();
+        assert_eq!(
+            list_announced_blocks(&store),
+            intact.each_ref().map(|block| *block.id())
+        );
+        assert_eq!(
+            host.list_paths_except_key(),
+            intact.each_ref().map(get_path)
+        );
+    });
+}
+
+#[test]
 fn staged_blocks_count_against_the_budget() {
     run_simulation(async {
         let host = Host::new(1);
@@ -112,7 +137,7 @@ fn read_or_removal_during_the_save_affects_no_other_block() {
 
 /// Cuts the power within every disk operation, in half of the trials with failing ones.
 #[test]
-fn power_cut_keeps_the_blocks_reported_saved_and_leaves_no_staged_file() {
+fn power_cut_keeps_the_blocks_reported_saved() {
     let run_trial = async |seed: u64| {
         let host = Host::new(seed);
         let store = host.open_store(CONFIG).await;
@@ -136,6 +161,7 @@ fn power_cut_keeps_the_blocks_reported_saved_and_leaves_no_staged_file() {
         }));
         let store = host.open_store(CONFIG).await;
         store.wait_until_verified().await;
+        store.save_staged_blocks().await.unwrap();
         let announced_ids = BTreeSet::from_iter(list_announced_blocks(&store));
         assert!(saved_ids.is_subset(&announced_ids), "seed {seed}");
         assert_eq!(
