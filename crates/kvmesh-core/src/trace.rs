@@ -20,6 +20,10 @@ pub enum Event {
     BlockSaved { id: BlockId },
     /// The store is about to delete the block, or suspends it after a read error.
     BlockRemoved { key: BlockKey },
+    /// The copy is in a temporary file, which counts against the budget. Repeated after a start.
+    BlockStaged { id: BlockId },
+    /// The store is about to delete that file.
+    StagedBlockRemoved { key: BlockKey },
     /// The saved shared block lacks the signatures that a requester needs, so no summary must have it.
     BlockWithheld { key: BlockKey },
     /// The saved shared block has those signatures. Repeated after a start.

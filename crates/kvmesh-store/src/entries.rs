@@ -199,8 +199,10 @@ impl StoreState {
         if !index.is_current(&entry) {
             return None;
         }
-        // A suspension has recorded the event already.
-        if !(entry.is_suspended || entry.is_staged) {
+        if entry.is_staged {
+            (self.platform.observer).record_event(Event::StagedBlockRemoved { key: id.key });
+        } else if !entry.is_suspended {
+            // A suspension has recorded the event already.
             (self.platform.observer).record_event(Event::BlockRemoved { key: id.key });
         }
         index.remove(&id.key);

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join;
 use kvmesh_core::key::Scope;
+use kvmesh_core::trace::Event;
 use kvmesh_platform::{Disk, FileEntry, TEMPORARY_SUFFIX, retry_until_success};
 use tokio::time::sleep;
 
@@ -70,6 +71,7 @@ async fn index_files(store: &Arc<StoreState>, files: Vec<FileEntry>) {
     for block in staged_blocks {
         let mut index = store.index.lock();
         if index.get(&block.id.key).is_none() {
+            (store.platform.observer).record_event(Event::BlockStaged { id: block.id });
             index.insert_staged(block);
         }
     }

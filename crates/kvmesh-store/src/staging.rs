@@ -52,6 +52,7 @@ impl StoreState {
         index.reserved_bytes -= size_bytes;
         result?;
         index.undeleted_files.remove(&path);
+        (self.platform.observer).record_event(Event::BlockStaged { id });
         index.insert_staged(StoredBlock { id, size_bytes });
         Ok(())
     }
