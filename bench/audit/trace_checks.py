@@ -112,10 +112,12 @@ def check_removals(record: Record, node: int, trace: Trace, findings: Findings) 
     saves = [
         (event["unix_time_s"], event["id"]["key"], event["id"].get("token_count", 0) * bytes_per_token)
         for event in trace
-        if event["event"] == "block_saved"
+        if event["event"] in ("block_saved", "block_staged")
     ]
     removal_times: dict[str, float] = {}
     for event in trace:
+        if event["event"] == "staged_block_removed":
+            removal_times[event["key"]] = event["unix_time_s"]
         if event["event"] != "block_removed":
             continue
         key, removed_at = event["key"], event["unix_time_s"]

@@ -1,7 +1,9 @@
 //! Promise 4: a node removes a saved block only for a cause that the lab can confirm.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
+use kvmesh_core::key::BlockId;
 use kvmesh_core::trace::Event;
 
 use super::Run;
@@ -25,6 +27,7 @@ pub(super) fn find_unjustified_removals(run: &Run, budget_bytes: u64) -> Vec<Str
         *time_s = time_s.min(lookup.time_s);
     }
     for (node, trace) in run.evidence.traces.iter().enumerate() {
+        let staged_periods = list_staged_periods(run, node);
         for event in trace {
             let (Event::BlockRemoved { key }, time_s) = (&event.value, event.time_s) else {
                 continue;
@@ -48,7 +51,7 @@ pub(super) fn find_unjustified_removals(run: &Run, budget_bytes: u64) -> Vec<Str
                 .any(|(index, period)| *index == node && period.contains(&time_s));
             if !may_be_untrusted
                 && !has_injected_cause
-                && !is_cache_full(run, node, time_s, budget_bytes)
+                && !is_cache_full(run, node, &staged_periods, time_s, budget_bytes)
             {
                 descriptions.push(format!(
                     "node {node} removed the saved block {key:?} at {time_s:.1} s, although it \
@@ -60,8 +63,37 @@ pub(super) fn find_unjustified_removals(run: &Run, budget_bytes: u64) -> Vec<Str
     descriptions
 }
 
-/// Whether the blocks that `node` had at `time_s` and those that it saved next exceed `budget_bytes`.
-fn is_cache_full(run: &Run, node: usize, time_s: f64, budget_bytes: u64) -> bool {
+/// When `node` had each staged file: until its save, its removal or the node's next stop.
+fn list_staged_periods(run: &Run, node: usize) -> Vec<(BlockId, Range<f64>)> {
+    let (mut periods, mut open_indexes) = (Vec::new(), BTreeMap::new());
+    for event in &run.evidence.traces[node] {
+        let key = match event.value {
+            Event::BlockStaged { id } => {
+                let mut stop_times_s = run.timeline.get_stops(node).iter().map(|stop| stop.start);
+                let stop_s = stop_times_s.find(|stop_s| *stop_s > event.time_s);
+                open_indexes.insert(id.key, periods.len());
+                periods.push((id, event.time_s..stop_s.unwrap_or(f64::INFINITY)));
+                continue;
+            }
+            Event::BlockSaved { id } => id.key,
+            Event::StagedBlockRemoved { key } => key,
+            _ => continue,
+        };
+        if let Some(index) = open_indexes.remove(&key) {
+            periods[index].1.end = event.time_s.min(periods[index].1.end);
+        }
+    }
+    periods
+}
+
+/// Whether the blocks that `node` had at `time_s` and those that it wrote next exceed `budget_bytes`.
+fn is_cache_full(
+    run: &Run,
+    node: usize,
+    staged_periods: &[(BlockId, Range<f64>)],
+    time_s: f64,
+    budget_bytes: u64,
+) -> bool {
     let bytes_per_token = (run.evidence.real_model.as_ref())
         .map_or(run.engine_profile.state_bytes_per_token, |model| {
             model.state_bytes_per_token
@@ -84,7 +116,10 @@ fn is_cache_full(run: &Run, node: usize, time_s: f64, budget_bytes: u64) -> bool
         .iter()
         .filter(is_counted)
         .map(|holding| holding.id);
-    let size_bytes: u64 = (std::collections::BTreeSet::from_iter(ids).iter())
+    let staged_ids = (staged_periods.iter())
+        .filter(|(_, staged)| staged.start <= period.end && period.start <= staged.end)
+        .map(|(id, _)| *id);
+    let size_bytes: u64 = (std::collections::BTreeSet::from_iter(ids.chain(staged_ids)).iter())
         .map(|id| u64::from(id.token_count) * bytes_per_token as u64 + FILE_OVERHEAD_BYTES)
         .sum();
     // A stop or a pause can separate an eviction from its saves.

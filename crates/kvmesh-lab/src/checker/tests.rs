@@ -435,6 +435,24 @@ fn a_suspended_block_fills_the_cache_until_its_last_retry() {
 }
 
 #[test]
+fn a_staged_block_fills_the_cache_until_its_removal() {
+    for (unstaging_s, expected_violations) in [(250.0, &[][..]), (150.0, &[Durability])] {
+        let mut fixture = Fixture::new();
+        let (id, staged_id) = (derive_block(MARKED_TEXT), derive_block("five six seven "));
+        // The two saved blocks fit, but not together with the staged one.
+        let token_count = usize::from(id.token_count + derive_private_block().token_count);
+        fixture.settings.scenario.flash_mb =
+            (token_count * EngineProfile::default().state_bytes_per_token + 8192) as f64 / 1e6;
+        fixture.evidence.disk_listings[0].files.remove(0);
+        fixture.add_event(100.0, HOLDER, Event::BlockStaged { id: staged_id });
+        let key = staged_id.key;
+        fixture.add_event(unstaging_s, HOLDER, Event::StagedBlockRemoved { key });
+        fixture.add_event(200.0, HOLDER, Event::BlockRemoved { key: id.key });
+        fixture.assert_violations(expected_violations);
+    }
+}
+
+#[test]
 fn a_revocation_excuses_no_removal_on_a_node_that_fetched_nothing() {
     let mut fixture = Fixture::new();
     fixture.evidence.disk_listings[0].files.remove(0);

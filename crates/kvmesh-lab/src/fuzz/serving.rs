@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use kvmesh_core::key::BlockKey;
+use kvmesh_core::key::{BlockId, BlockKey};
 use kvmesh_core::layout::Layout;
 use kvmesh_core::trace::Event;
 use kvmesh_node::Node;
@@ -60,12 +60,15 @@ pub async fn probe_holders(case: &Case, cluster: &FaultyCluster<'_>, record_prob
                 continue;
             };
             let mut ids = layout.list_shared_blocks();
-            ids.retain(|id| holder_node.store().get(&id.key).is_some());
+            let is_saved = |id: &BlockId| {
+                let store = holder_node.store();
+                (store.get(&id.key))
+                    .is_some_and(|block| !store.list_staged_blocks().contains(&block))
+            };
+            ids.retain(is_saved);
             for &id in ids.first().into_iter().chain(ids.last()) {
                 // The holder may have evicted it during the previous probe.
-                if holder_node.store().get(&id.key).is_none()
-                    || !probed_blocks.insert((*holder, id.key))
-                {
+                if !is_saved(&id) || !probed_blocks.insert((*holder, id.key)) {
                     continue;
                 }
                 let (node, holder_id, layout) =

@@ -1,5 +1,7 @@
 //! The resources that the nodes used on one day, and their limits.
 
+use std::collections::BTreeSet;
+
 use kvmesh_core::trace::Event;
 use kvmesh_engine::stand_in::STATE_BYTES_PER_TOKEN;
 
@@ -52,14 +54,19 @@ impl DayReport {
         for ((trace, before), after) in evidence.traces.iter().zip(before).zip(after) {
             let (mut written_bytes, mut compute_s) =
                 (after.written_bytes - before.written_bytes, 0.0);
+            let mut staged_keys = BTreeSet::new();
             for event in trace
                 .iter()
                 .filter(|event| (end_s - DAY_S..end_s).contains(&event.time_s))
             {
                 match event.value {
-                    Event::BlockSaved { id } => {
+                    // The save of a staged block only renames its file.
+                    Event::BlockSaved { id } if staged_keys.remove(&id.key) => {}
+                    Event::BlockStaged { id } if !staged_keys.insert(id.key) => {}
+                    Event::BlockSaved { id } | Event::BlockStaged { id } => {
                         written_bytes += u64::from(id.token_count) * STATE_BYTES_PER_TOKEN as u64
                     }
+                    Event::StagedBlockRemoved { key } => drop(staged_keys.remove(&key)),
                     Event::BackgroundCompute { duration_s } => compute_s += duration_s,
                     _ => {}
                 }

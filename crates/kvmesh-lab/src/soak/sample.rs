@@ -41,9 +41,14 @@ pub fn sample_nodes(cluster: &SimulatedCluster) -> Vec<NodeSample> {
         let (block_paths, state_paths): (Vec<_>, Vec<_>) =
             (disk.list_paths("").into_iter()).partition(|path| path.starts_with(BLOCK_DIRECTORY));
         let state_files = state_paths.iter().filter_map(|path| disk.get_file(path));
-        let blocks = cluster
-            .get_node(node)
-            .map(|node| node.store().list_blocks());
+        let blocks = cluster.get_node(node).map(|node| {
+            let (mut blocks, staged_blocks) = (
+                node.store().list_blocks(),
+                node.store().list_staged_blocks(),
+            );
+            blocks.retain(|block| !staged_blocks.contains(block));
+            blocks
+        });
         let (current_record_bytes, history_bytes) = cluster
             .get_mesh(node)
             .map_or((0, 0), |mesh| measure_records(&mesh));
