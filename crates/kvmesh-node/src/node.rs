@@ -238,7 +238,7 @@ impl Node {
 
     /// Writes all state that is otherwise saved lazily, before an orderly stop.
     pub async fn flush(&self) {
-        self.0.saver.move_staged_blocks_to_flash().await;
+        self.0.saver.flush_staged_blocks(false).await;
         self.0.maintenance.flush_state().await;
         self.0.household.save_prefixes().await;
         self.save_templates().await;

@@ -8,7 +8,7 @@ use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::eviction::{
     ValuedBlock, demote_excess_private_blocks, select_victims_with_protection, sort_by_value,
 };
-use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
+use kvmesh_core::key::{BlockId, BlockKey, KeyHash, Scope};
 use rustc_hash::FxHashMap;
 
 use super::pinning::Pinner;
@@ -26,6 +26,8 @@ const POPULARITY_FACTOR: f64 = 1e100;
 pub struct AdmissionPlan {
     pub admitted_keys: BTreeSet<BlockKey>,
     pub evicted_keys: Vec<BlockKey>,
+    /// Whether one of those is a shared block with a value, whose loss the neighbors must learn of.
+    pub needs_delta: bool,
 }
 
 #[derive(new)]
@@ -46,6 +48,7 @@ impl Evictor {
         let mut plan = AdmissionPlan {
             admitted_keys: offered_blocks.iter().map(|block| block.id().key).collect(),
             evicted_keys: Vec::new(),
+            needs_delta: false,
         };
         let sizes = (offered_blocks.iter()).map(|block| self.env.store.compute_size_bytes(block));
         let budget_bytes = self.env.store.get_eviction_budget_bytes();
@@ -68,6 +71,7 @@ impl Evictor {
         for victim in victims {
             if !plan.admitted_keys.remove(&victim.id.key) {
                 plan.evicted_keys.push(victim.id.key);
+                plan.needs_delta |= victim.id.scope == Scope::Shared && victim.value > 0.0;
             }
         }
         plan

@@ -562,10 +562,12 @@ impl Planner {
             let copy = (self.evaluate_copies(std::slice::from_ref(&advertisement))).remove(0);
             copy.filter(|_| replicator.budgets.has_replica_budget())
         };
-        let copy = evaluate_copy()?;
+        let mut copy = evaluate_copy()?;
         let size_bytes = copy.token_count * replicator.env.model_info.state_bytes_per_token;
         if !{ (replicator.cache.lock_memory_tier()).has_staging_room(size_bytes) } {
-            replicator.saver.move_staged_blocks_to_flash().await;
+            replicator.saver.flush_staged_blocks(true).await;
+            // A neighbor may have saved a copy meanwhile.
+            copy = evaluate_copy()?;
         }
         let attempt_count = self.attempt_counts.get(&version).unwrap_or(&0) + 1;
         self.attempt_counts.insert(version, attempt_count);

@@ -43,8 +43,18 @@ enum WriteMode {
     Prompt,
     /// Counts against the daily budget.
     Background,
-    /// Does so too, and causes no delta yet.
+    /// Does so too, and stages the blocks for a save that follows at once.
+    Group,
+    /// Stages them for a later save, unless that would cause a delta now.
     Staging,
+}
+
+#[derive(PartialEq)]
+enum WriteOutcome {
+    NoSharedBlock,
+    SharedBlocks,
+    /// Staging wrote nothing.
+    NeedsDelta,
 }
 
 #[derive(new)]
@@ -70,6 +80,7 @@ impl Saver {
         self.env.platform.spawn(self.clone().save_staged_groups());
         while let Some(write) = writes.recv().await {
             self.env.padding.delay_action().await;
+            let is_copy = matches!(write, QueuedWrite::Stage(_));
             let (mut blocks, mode, template_use) = match write {
                 QueuedWrite::Save(request) if request.is_background => {
                     (request.blocks, WriteMode::Background, request.template_use)
@@ -77,15 +88,16 @@ impl Saver {
                 QueuedWrite::Save(request) => {
                     (request.blocks, WriteMode::Prompt, request.template_use)
                 }
-                QueuedWrite::Stage(blocks) => (blocks, WriteMode::Staging, None),
+                QueuedWrite::Stage(blocks) => (blocks, WriteMode::Background, None),
             };
             let payload_bytes = self.cache.count_payload_bytes(&blocks);
-            // A prompt that uses a staged copy, perhaps before private text, does not hasten its delta.
-            if mode != WriteMode::Staging {
-                blocks.retain(|block| !self.cache.lock_memory_tier().is_staged(block.id()));
+            if is_copy && self.stage_on_flash(&blocks).await {
+                blocks.clear();
             }
+            // A prompt that uses a staged copy, perhaps before private text, does not hasten its delta.
+            blocks.retain(|block| !self.cache.lock_memory_tier().is_staged(block.id()));
             // Staged copies share the delta that this save causes anyway.
-            if self.write_blocks(blocks, mode).await && mode != WriteMode::Staging {
+            if self.write_blocks(blocks, mode).await == WriteOutcome::SharedBlocks {
                 self.save_group(false).await;
             }
             self.cache.finish_write_request(payload_bytes);
@@ -160,14 +172,32 @@ impl Saver {
         self.cache.lock_memory_tier().unstage_blocks(&blocks);
     }
 
-    pub async fn move_staged_blocks_to_flash(&self) {
+    /// Returns `false`, and writes nothing, if that would cause a delta.
+    async fn stage_on_flash(&self, blocks: &[VerifiedBlock]) -> bool {
+        let outcome = self.write_blocks(blocks.to_vec(), WriteMode::Staging).await;
+        if outcome != WriteOutcome::NeedsDelta {
+            self.cache.lock_memory_tier().unstage_blocks(blocks);
+        }
+        outcome != WriteOutcome::NeedsDelta
+    }
+
+    /// Moves the staged blocks from memory to flash. If that needs a delta, `is_paced` waits for its budget.
+    pub async fn flush_staged_blocks(&self, is_paced: bool) {
         let blocks = self.cache.lock_memory_tier().list_staged();
-        self.write_blocks(blocks.clone(), WriteMode::Staging).await;
-        self.cache.lock_memory_tier().unstage_blocks(&blocks);
+        if !self.stage_on_flash(&blocks).await {
+            drop(blocks);
+            if is_paced {
+                self.pacer.wait_for_delta_budget().await;
+            }
+            self.save_group(true).await;
+        }
     }
 
     async fn save_group(&self, needs_delta: bool) {
-        self.move_staged_blocks_to_flash().await;
+        let blocks = self.cache.lock_memory_tier().list_staged();
+        self.write_blocks(blocks.clone(), WriteMode::Group).await;
+        self.cache.lock_memory_tier().unstage_blocks(&blocks);
+        drop(blocks);
         let _writer = self.writer.lock().await;
         if !self.env.store.list_staged_blocks().is_empty() {
             if needs_delta {
@@ -191,8 +221,8 @@ impl Saver {
         .await;
     }
 
-    /// Writes those of `blocks` that are worth their flash. Returns whether any of them is shared.
-    async fn write_blocks(&self, mut blocks: Vec<VerifiedBlock>, mode: WriteMode) -> bool {
+    /// Writes those of `blocks` that are worth their flash.
+    async fn write_blocks(&self, mut blocks: Vec<VerifiedBlock>, mode: WriteMode) -> WriteOutcome {
         let _writer = self.writer.lock().await;
         let is_background = mode != WriteMode::Prompt;
         blocks.retain(|block| self.env.store.get(&block.id().key).is_none());
@@ -204,10 +234,14 @@ impl Saver {
             });
         }
         if blocks.is_empty() {
-            return false;
+            return WriteOutcome::NoSharedBlock;
         }
         self.env.store.retry_deletions().await;
         let plan = self.evictor.plan_admission(&blocks);
+        if mode == WriteMode::Staging && plan.needs_delta {
+            return WriteOutcome::NeedsDelta;
+        }
+        let is_staged = matches!(mode, WriteMode::Group | WriteMode::Staging);
         let is_admitted = |block: &VerifiedBlock| plan.admitted_keys.contains(&block.id().key);
         // Flash is then about to evict the admitted blocks of that conversation too (P231).
         let keeps_private_blocks =
@@ -217,7 +251,7 @@ impl Saver {
             .rendezvous
             .list_holdings(plan.evicted_keys.iter().chain(&plan.admitted_keys));
         let has_shared_block = blocks.iter().any(|block| block.id().scope == Scope::Shared);
-        if has_shared_block && mode != WriteMode::Staging {
+        if has_shared_block && !is_staged {
             self.pacer.charge_delta();
             self.save_texts().await;
         }
@@ -225,8 +259,8 @@ impl Saver {
             self.env.store.remove(key).await;
         }
         for block in &blocks {
-            let result = match (mode, block.id().scope) {
-                (WriteMode::Staging, Scope::Shared) => self.env.store.stage(block).await,
+            let result = match (is_staged, block.id().scope) {
+                (true, Scope::Shared) => self.env.store.stage(block).await,
                 _ => self.env.store.save(block).await,
             };
             if let Err(error) = result {
@@ -245,6 +279,9 @@ impl Saver {
         }
         self.rendezvous.report_changed_holdings(holdings);
         self.cache.notify_staging_change();
-        has_shared_block
+        match has_shared_block {
+            true => WriteOutcome::SharedBlocks,
+            false => WriteOutcome::NoSharedBlock,
+        }
     }
 }

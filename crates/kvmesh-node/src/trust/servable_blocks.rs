@@ -148,12 +148,37 @@ impl ServableBlocks {
                 self.certifier.set_block_withheld(id.key, false);
                 // A withheld block is not in the summary, or already waits to leave it.
                 let block = self.saved_blocks.remove(&id.key);
-                if block.is_none_or(|block| block.is_servable != Some(false)) {
+                let is_servable = block.and_then(|block| block.is_servable);
+                if is_servable == Some(true) && self.is_obsolete(&id) {
+                    // Staged copies may displace it, whose delta follows later.
+                    self.unpublished_ids.insert(id);
+                    self.schedule_publication(self.get_removal_delay_range());
+                } else if is_servable != Some(false) {
                     self.unpublished_ids.remove(&id);
                     self.send_change(change);
                 }
             }
         }
+    }
+
+    /// Whether the block belongs to no advertised template, so that hardly any box will look for it.
+    fn is_obsolete(&self, id: &BlockId) -> bool {
+        let key_hash = id.key.to_key_hash();
+        self.env.policy.replicates
+            && (self
+                .advertisements
+                .list_by_block(|other| *other == key_hash))
+            .is_empty()
+    }
+
+    fn get_removal_delay_range(&self) -> (Duration, Duration) {
+        let delay = REMOVAL_DELAY_PER_MEMBER * self.env.count_members() as u32;
+        (delay, 2 * delay)
+    }
+
+    fn schedule_publication(&mut self, (min_delay, max_delay): (Duration, Duration)) {
+        let delay = self.env.lock_rng().random_range(min_delay..=max_delay);
+        advance_deadline(&mut self.publication_time, Instant::now() + delay);
     }
 
     fn update_blocks(&mut self, is_library_loaded: bool) {
@@ -167,14 +192,14 @@ impl ServableBlocks {
             if block.is_servable == Some(is_servable) || !(is_servable || is_library_loaded) {
                 continue;
             }
-            let is_new = block.is_servable.replace(is_servable).is_none();
+            let (id, is_new) = (block.id, block.is_servable.replace(is_servable).is_none());
             self.certifier.set_block_withheld(key, !is_servable);
             self.env.record_event(match is_servable {
                 true => Event::BlockServable { key },
                 false => Event::BlockWithheld { key },
             });
             // After an edit, the unchanged blocks regain their signatures before they leave the summary.
-            if !is_new && self.unpublished_ids.remove(&block.id) {
+            if !is_new && self.unpublished_ids.remove(&id) {
                 continue;
             }
             let member_count = self.env.count_members() as u32;
@@ -184,19 +209,15 @@ impl ServableBlocks {
                     let jitter = ADDITION_JITTER_PER_MEMBER * member_count;
                     (Duration::ZERO, jitter.min(MAX_ADDITION_JITTER))
                 }
-                (false, false) => {
-                    let delay = REMOVAL_DELAY_PER_MEMBER * member_count;
-                    (delay, 2 * delay)
-                }
+                (false, false) => self.get_removal_delay_range(),
                 (false, true) => continue,
             };
             min_delay_range = min_delay_range.into_iter().chain([delay_range]).min();
-            self.unpublished_ids.insert(block.id);
+            self.unpublished_ids.insert(id);
             self.is_delta_charged |= is_new;
         }
-        if let Some((min_delay, max_delay)) = min_delay_range {
-            let delay = self.env.lock_rng().random_range(min_delay..=max_delay);
-            advance_deadline(&mut self.publication_time, Instant::now() + delay);
+        if let Some(delay_range) = min_delay_range {
+            self.schedule_publication(delay_range);
         }
     }
 

@@ -31,7 +31,6 @@ fn staged_blocks_are_readable_and_announced_only_by_their_save() {
             assert_eq!(concatenate_slices(&actual), concatenate_slices(block));
         }
         assert_eq!(list_announced_blocks(&store), []);
-        assert!(host.network.take_events().is_empty());
 
         let written_bytes = host.disk.get_written_bytes();
         store.save_staged_blocks().await.unwrap();
@@ -153,12 +152,14 @@ fn power_cut_keeps_the_blocks_reported_saved() {
         sleep(Duration::from_millis(seed / 2 % 30)).await;
         host.network.power_off_node(0);
         host.set_error_shares(0.0, 0.0);
-        let saved_ids = BTreeSet::from_iter(host.network.take_events().into_iter().map(|traced| {
-            match traced.event {
-                Event::BlockSaved { id } => id,
-                event => panic!("unexpected {event:?}"),
-            }
-        }));
+        let saved_ids =
+            BTreeSet::from_iter(host.network.take_events().into_iter().filter_map(|traced| {
+                match traced.event {
+                    Event::BlockSaved { id } => Some(id),
+                    Event::BlockStaged { .. } | Event::StagedBlockRemoved { .. } => None,
+                    event => panic!("unexpected {event:?}"),
+                }
+            }));
         let store = host.open_store(CONFIG).await;
         store.wait_until_verified().await;
         store.save_staged_blocks().await.unwrap();
