@@ -152,7 +152,7 @@ impl Gateway {
                 break;
             }
             if let Some(blob) = blob.filter(|blob| !added_blobs.contains(blob)) {
-                if let Ok(Some(bytes)) = log.read_blob(&blob).await {
+                if let Ok(Some(bytes)) = log.read_blob_for_sync(&blob).await {
                     size_bytes += bytes.len();
                     change.blobs.push(bytes);
                     added_blobs.insert(blob);

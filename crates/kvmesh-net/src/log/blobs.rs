@@ -13,7 +13,6 @@ use kvmesh_log::sync::{
     MAX_CHUNK_BYTES, MAX_WINDOW_SIZE, Request,
 };
 use kvmesh_log::{BlobRef, Entry, Key, roster};
-use kvmesh_platform::ReadPriority;
 use kvmesh_platform::rate_limiter::RateLimiter;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -121,7 +120,7 @@ impl Log {
     async fn decode_blob(self, peer: NodeId, encoding: EncodedBlob) {
         let blob = encoding.blob();
         let base = match encoding.get_base() {
-            Some(base) => self.read_blob(&base).await.ok().flatten(),
+            Some(base) => self.read_for_peer(&base).await,
             None => Some(Bytes::new()),
         };
         let Some(bytes) = base.as_ref().and_then(|base| encoding.decode(base)) else {
@@ -214,9 +213,7 @@ impl Log {
     }
 
     async fn read_for_peer(&self, blob: &BlobRef) -> Option<Bytes> {
-        self.read_blob_with_priority(blob, ReadPriority::Upload)
-            .await
-            .ok()?
+        self.read_blob_for_sync(blob).await.ok()?
     }
 
     /// The origin of `blob` searches the published texts. Other boxes pass on its choice.

@@ -68,7 +68,13 @@ impl Log {
             .await
     }
 
-    pub(super) async fn read_blob_with_priority(
+    /// Like [`Log::read_blob`], but one at a time and after a prompt's reads.
+    pub(crate) async fn read_blob_for_sync(&self, blob: &BlobRef) -> io::Result<Option<Bytes>> {
+        self.read_blob_with_priority(blob, ReadPriority::Upload)
+            .await
+    }
+
+    async fn read_blob_with_priority(
         &self,
         blob: &BlobRef,
         priority: ReadPriority,
@@ -134,7 +140,7 @@ impl Log {
             }
         }
         for blob in loaded_blobs {
-            if let Some(bytes) = self.read_blob(&blob).await? {
+            if let Some(bytes) = self.read_blob_for_sync(&blob).await? {
                 let state = BlobState::Unsaved(bytes);
                 self.lock_replica().blobs.insert(blob, state);
             }

@@ -328,7 +328,7 @@ impl Log {
     ) -> Option<Vec<Bytes>> {
         let mut contents = Vec::new();
         for blob in blobs {
-            if let Ok(Some(bytes)) = self.read_blob(blob).await {
+            if let Ok(Some(bytes)) = self.read_blob_for_sync(blob).await {
                 contents.push(bytes);
                 continue;
             }
