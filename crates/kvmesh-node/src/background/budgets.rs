@@ -29,9 +29,9 @@ const REPLICA_COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
     ..COMPUTE_LIMIT
 };
 /// For all background work, in any 24 hours.
-const MAX_DAILY_WRITE_BYTES: f64 = 900e6;
+const MAX_DAILY_WRITE_BYTES: f64 = 940e6;
 /// The rest is left to published templates.
-const MAX_DAILY_REPLICA_BYTES: f64 = 860e6;
+const MAX_DAILY_REPLICA_BYTES: f64 = 900e6;
 /// The copy in the node's statistics is saved whenever the spending has grown by this share of a limit.
 const MAX_UNSAVED_SHARE: f64 = 0.02;
 /// Unlike the statistics, it is small enough to be saved after each charge.

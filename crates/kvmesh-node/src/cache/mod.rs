@@ -130,13 +130,9 @@ impl BlockCache {
             .send_modify(|bytes| *bytes -= payload_bytes);
     }
 
-    /// Keeps copies for the next group: in memory if they fit, and otherwise on flash. Pinned ones go to
-    /// flash in any case, where they survive a crash.
+    /// Keeps copies for the next group: in memory if they fit, and otherwise on flash.
     pub fn stage_blocks(&self, blocks: Vec<VerifiedBlock>) {
-        let pinned_blocks = self.get_pinned_blocks();
-        let has_pinned_block =
-            (blocks.iter()).any(|block| pinned_blocks.contains(&block.id().key.to_key_hash()));
-        if !self.memory.lock().stage_blocks(&blocks) || has_pinned_block {
+        if !self.memory.lock().stage_blocks(&blocks) {
             self.queue_write(QueuedWrite::Stage(blocks));
         }
         self.staging_changed.notify_one();

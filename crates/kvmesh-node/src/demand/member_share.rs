@@ -25,7 +25,7 @@ const COMPUTE_LIMIT: BudgetLimit = BudgetLimit {
     refill_per_s: 0.007,
 };
 /// A short job also costs a text pull and deltas.
-const MIN_JOB_DURATION_S: f64 = 10.0;
+pub const MIN_JOB_DURATION_S: f64 = 10.0;
 /// In a smaller mesh each member advertises more of the templates, and is charged less.
 const FULL_CHARGE_MEMBER_COUNT: usize = 16;
 /// A member's first template may be larger.
@@ -145,7 +145,7 @@ impl MemberShares {
         is_admitted
     }
 
-    /// Lowers the charge for an interrupted job of `token_count` tokens to its `used_time_s`.
+    /// Lowers the charge for a job of `token_count` tokens to its `used_time_s`.
     pub fn refund_member_job(&self, member: NodeId, token_count: usize, used_time_s: f64) {
         let unused_time_s = self.estimate_job_time_s(token_count) - used_time_s;
         self.charge_member(member, -unused_time_s.max(0.0));

@@ -26,7 +26,7 @@ use super::write_plan::WriteForecast;
 use crate::background::budgets::BackgroundBudgets;
 use crate::cache::BlockCache;
 use crate::demand::advertisements::Advertisements;
-use crate::demand::member_share::MemberShares;
+use crate::demand::member_share::{MIN_JOB_DURATION_S, MemberShares};
 use crate::demand::pacing::Pacer;
 use crate::demand::rendezvous::client::RendezvousClient;
 use crate::demand::texts::TextExchange;
@@ -585,8 +585,9 @@ impl Planner {
             .texts
             .obtain_advertised_template(&advertisement, attempt_count <= MAX_UPSTREAM_ATTEMPT_COUNT)
             .await;
+        // The memory tier may lose its other blocks before the job runs.
         let missing_blocks = (template.iter().flat_map(|template| &template.chain))
-            .filter(|id| !replicator.cache.is_cached(id));
+            .filter(|id| !replicator.cache.is_held(id));
         let token_count = missing_blocks.map(|id| usize::from(id.token_count)).sum();
         for &member in &members {
             // A verification may have spent the share during the text's transfer.
@@ -611,8 +612,12 @@ impl Planner {
         {
             *count = MAX_INTERRUPTION_COUNT.min(*count);
         }
-        for member in members.into_iter().filter(|_| is_interrupted) {
-            (replicator.member_shares).refund_member_job(member, token_count, used_time_s);
+        let charged_time_s = match is_interrupted {
+            true => used_time_s,
+            false => used_time_s.max(MIN_JOB_DURATION_S),
+        };
+        for member in members {
+            (replicator.member_shares).refund_member_job(member, token_count, charged_time_s);
         }
         let is_needed_soon = replicator.advertisements.is_flash_scarce()
             && !replicator.has_neighbor_copy(&advertisement);

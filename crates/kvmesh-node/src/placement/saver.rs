@@ -24,8 +24,10 @@ use crate::demand::rendezvous::client::RendezvousClient;
 use crate::environment::Environment;
 use crate::templates::TemplateRegistry;
 
-/// In delta intervals: 20 minutes with 600 boxes. A power cut loses the copies of that time.
+/// In delta intervals: 20 minutes with 600 boxes. Neighbors lack the copies of that time.
 const MAX_GROUP_AGE_INTERVALS: f64 = 8.0;
+/// Texts are often published together, or corrected at once.
+const PINNED_WRITE_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum CopyMode {
@@ -129,6 +131,7 @@ impl Saver {
                         continue;
                     }
                 } else {
+                    self.stage_pinned_blocks_on_flash().await;
                     let _ = timeout_at(deadline, cache.wait_for_staging_change()).await;
                     continue;
                 }
@@ -170,6 +173,20 @@ impl Saver {
         let mut blocks = self.cache.lock_memory_tier().list_staged();
         blocks.retain(|block| key_hashes.contains(&block.id().key.to_key_hash()));
         self.cache.lock_memory_tier().unstage_blocks(&blocks);
+    }
+
+    /// Most prompts need them, so a crash must not lose them.
+    async fn stage_pinned_blocks_on_flash(&self) {
+        let list_blocks = || {
+            let pinned_blocks = self.cache.get_pinned_blocks();
+            let mut blocks = self.cache.lock_memory_tier().list_staged();
+            blocks.retain(|block| pinned_blocks.contains(&block.id().key.to_key_hash()));
+            blocks
+        };
+        if !list_blocks().is_empty() {
+            sleep(PINNED_WRITE_DELAY).await;
+            self.stage_on_flash(&list_blocks()).await;
+        }
     }
 
     /// Returns `false`, and writes nothing, if that would cause a delta.

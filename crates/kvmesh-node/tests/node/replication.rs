@@ -239,7 +239,7 @@ fn published_template_survives_a_crash_before_its_group_is_saved() {
         let mut mesh = TestMesh::start(50, Settings::default()).await;
         let text = create_text("house", 600);
         mesh.publish_template("house", &text).await;
-        sleep_seconds(25).await;
+        sleep_seconds(30).await;
         let is_staged = |index: &usize| !mesh.nodes[*index].store().list_staged_blocks().is_empty();
         let index = (0..50).find(is_staged).unwrap();
         mesh.network.kill_node(index);
@@ -539,7 +539,7 @@ fn write_budget_below_the_library_leaves_a_short_gap_in_each_template() {
             max_read_count: 1,
         };
         // The templates take 100 MB.
-        let spending = (1e3, Budget::default(), vec![(860e6 - 82e6, 1e3)]);
+        let spending = (1e3, Budget::default(), vec![(900e6 - 82e6, 1e3)]);
         for index in 0..NODE_COUNT {
             mesh.network.kill_node(index);
             (file.save(&mesh.network.get_disk(index), &spending).await).unwrap();
