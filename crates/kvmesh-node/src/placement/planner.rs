@@ -355,14 +355,22 @@ impl Planner {
         let replicator = self.replicator.clone();
         let templates = replicator.advertisements.list_advertisements(|_| true);
         let available_bytes = replicator.budgets.count_replica_bytes();
-        let demand = (replicator.write_forecast.lock()).estimate_demand(
-            &replicator.env,
-            &templates,
-            available_bytes,
-        );
+        let estimate_demand = || {
+            (replicator.write_forecast.lock()).estimate_demand(
+                &replicator.env,
+                &templates,
+                available_bytes,
+            )
+        };
+        let mut demand = estimate_demand();
         let mode = self.select_copy_mode(&templates, demand.compute_coverage());
+        if mode == CopyMode::CatchingUp {
+            // The templates are new only to this box.
+            replicator.write_forecast.lock().forget_appearances();
+            demand = estimate_demand();
+        }
         replicator.saver.set_copy_mode(mode);
-        (replicator.valuator).set_designated_holder_use(mode != CopyMode::Divided);
+        (replicator.valuator).set_designated_holder_use(mode == CopyMode::Complete);
         self.update_flash_price();
         // A small cache is limited by its size long before.
         let is_small =
@@ -516,11 +524,11 @@ impl Planner {
             };
             // Neighbors that divide the copies should start at different ends of their common list.
             // Otherwise a common order lets them share the texts that they relay.
-            let value = gain / token_count as f64;
             let priority = match mode {
-                CopyMode::Divided => value * replicator.env.lock_rng().random::<f64>(),
-                CopyMode::Complete => template.use_count.into(),
-                CopyMode::CatchingUp => value,
+                CopyMode::Divided => {
+                    gain / token_count as f64 * replicator.env.lock_rng().random::<f64>()
+                }
+                CopyMode::Complete | CopyMode::CatchingUp => template.use_count.into(),
             };
             let has_text = || {
                 (replicator

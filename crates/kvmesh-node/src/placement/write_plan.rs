@@ -62,6 +62,10 @@ impl WriteForecast {
         (self.edit_times).extend(anchors.map(|anchor| (anchor, Instant::now())));
     }
 
+    pub fn forget_appearances(&mut self) {
+        (self.appearance_times.values_mut()).for_each(|time| *time = None);
+    }
+
     /// Falls from 1 at an edit of the template's base to 0.
     fn get_edit_recency(&self, template: &Advertisement) -> f64 {
         let edit_time = (template.base.filter(|_| template.is_marked()))
