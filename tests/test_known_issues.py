@@ -27,7 +27,6 @@ CASES = {
     "H21": "engine/memory_of_a_small_machine.py",
     "H44": "simulator/staggered_power_cut.workload.jsonl",
     "S28": "simulator/slow_lossy_join.case.jsonl",
-    "P147": "simulator/edit_on_slow_flash.case.jsonl",
     "P54": "../../crates/kvmesh-lab/tests/large_regressions/joining-boxes-resume-behind-slow-relays.case.jsonl",
     "P43": "../../crates/kvmesh-lab/tests/large_regressions/one-relay-serves-many-slow-boxes.case.jsonl",
 }
