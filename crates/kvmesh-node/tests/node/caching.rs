@@ -413,7 +413,7 @@ fn copies_of_published_templates_keep_the_daily_write_budget() {
         for index in 0..2 {
             let written_mb = get_written_mb(index);
             assert!(
-                (800..900).contains(&written_mb),
+                (840..940).contains(&written_mb),
                 "written_mb is {written_mb}"
             );
         }
