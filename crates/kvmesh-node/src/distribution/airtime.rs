@@ -1,6 +1,6 @@
 //! Paces a box's downloads, so that those of all boxes on one channel stay within a share of it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,6 +28,8 @@ const MAX_UNCHARGED_SLOWDOWN: f64 = 3.0;
 const SAMPLE_COUNT: usize = 16;
 /// Until there are this many, the probes of the neighbors' links count as a sample.
 const MIN_SAMPLE_COUNT: usize = 4;
+/// A link is degraded if that many chunks in a row were this much slower than its estimate.
+const DEGRADATION_FACTOR: f64 = 3.0;
 /// Bounds the wait for block transfers.
 const MAX_YIELD_TIME: Duration = Duration::from_secs(30);
 /// Also bridges the gap between two transfers of one prompt.
@@ -39,6 +41,8 @@ const MAX_CHUNK_INTERVAL: Duration = Duration::from_secs(86_400);
 struct History {
     /// The times of the last chunks on the radio, newest first.
     chunk_times_s: VecDeque<f64>,
+    /// The goodputs of each source's last chunks, newest first.
+    source_rates: BTreeMap<NodeId, [f64; MIN_SAMPLE_COUNT]>,
     /// The start of the last transfer, and its cost in seconds of the whole channel.
     last_charge: Option<(Instant, f64)>,
 }
@@ -109,14 +113,25 @@ impl AirtimeBudget {
             // The last chunk of a file may be too short to measure.
             if size_bytes >= CHUNK_BYTES {
                 let chunk_time_s = cost_s / self.estimate_slowdown(source).unwrap_or(1.0);
-                let chunk_times_s = &mut self.history.lock().chunk_times_s;
-                chunk_times_s.push_front(chunk_time_s);
-                chunk_times_s.truncate(SAMPLE_COUNT);
+                let history = &mut *self.history.lock();
+                history.chunk_times_s.push_front(chunk_time_s);
+                history.chunk_times_s.truncate(SAMPLE_COUNT);
+                let rates = (history.source_rates.entry(*source)).or_insert([f64::INFINITY; _]);
+                rates.rotate_right(1);
+                rates[0] = size_bytes as f64 / cost_s;
             }
             let chunk_share = (size_bytes as f64 / CHUNK_BYTES as f64).min(1.0);
             cost_s = (self.estimate_chunk_cost_s()).map_or(cost_s, |cost_s| cost_s * chunk_share);
         }
         self.history.lock().last_charge = Some((start_time, cost_s));
+    }
+
+    /// Returns the measured goodput of a degraded link, and otherwise `estimated_rate`.
+    pub fn limit_rate(&self, source: &NodeId, estimated_rate: f64) -> f64 {
+        let rates = self.history.lock().source_rates.get(source).copied();
+        (rates.into_iter().flatten().reduce(f64::max))
+            .filter(|rate| rate * DEGRADATION_FACTOR < estimated_rate)
+            .unwrap_or(estimated_rate)
     }
 
     /// The part of the link's slowdown, against this box's best links, that is not charged.

@@ -38,10 +38,17 @@ pub struct Sources {
 impl Sources {
     /// With their goodputs, fastest first.
     fn list_neighbors(&self) -> Vec<(NodeId, f64)> {
-        let peers = self.distributor.env.peers.iter();
-        (peers.flat_map(|peers| peers.neighbors.get_neighbors()))
-            .map(|neighbor| (neighbor.id, neighbor.path.bytes_per_s))
-            .collect()
+        let (peers, budget) = (self.distributor.env.peers.iter(), &self.distributor.budget);
+        let mut neighbors: Vec<_> = (peers.flat_map(|peers| peers.neighbors.get_neighbors()))
+            .map(|neighbor| {
+                (
+                    neighbor.id,
+                    budget.limit_rate(&neighbor.id, neighbor.path.bytes_per_s),
+                )
+            })
+            .collect();
+        neighbors.sort_by(|left, right| right.1.total_cmp(&left.1));
+        neighbors
     }
 
     /// Up to `max_count` neighbors, and then random members if there are fewer. Nearest first.

@@ -7,7 +7,7 @@ use kvmesh_core::file::{FILE_DIRECTORY, FileId};
 use kvmesh_node::Policy;
 use kvmesh_node::distribution::chunk::{CHUNK_BYTES, ChunkEncoder};
 use kvmesh_node::distribution::{AddError, DEFAULT_AIRTIME_SHARE, FileState, FileStatus};
-use kvmesh_sim::{DiskFaults, run_simulation};
+use kvmesh_sim::{DiskFaults, LinkFault, run_simulation};
 use kvmesh_store::MAX_RESERVE_BYTES;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -254,6 +254,39 @@ fn paused_box_downloads_nothing_and_accepts_only_valid_chunks_of_required_files(
         );
         file.require(&mesh, 1, DEFAULT_AIRTIME_SHARE);
         file.wait_until_complete(&mesh, [1]).await;
+    });
+}
+
+#[test]
+fn box_leaves_a_source_whose_link_has_degraded() {
+    run_simulation(async {
+        let (mesh, file) = (
+            TestMesh::start(8, Settings::default()).await,
+            TestFile::new(10_000_000),
+        );
+        file.add_to_mesh(&mesh, 0.0).await;
+        for index in 1..7 {
+            mesh.nodes[index]
+                .files()
+                .add_content(&file.content)
+                .await
+                .unwrap();
+        }
+        let neighbors = mesh.nodes[7].neighbors().unwrap().get_neighbors();
+        let is_near = |index: &usize| {
+            neighbors[..3]
+                .iter()
+                .any(|peer| peer.id == mesh.get_id(*index))
+        };
+        mesh.network.apply_fault(&LinkFault::Degrade {
+            nodes: (0..7).filter(is_near).collect(),
+            mbps: 0.2,
+            loss: 0.0,
+            corruption: 0.0,
+        });
+        file.require(&mesh, 7, 0.5);
+        // All 77 chunks would take 6,400 s over those links.
+        file.wait_until_complete(&mesh, [7]).await;
     });
 }
 
