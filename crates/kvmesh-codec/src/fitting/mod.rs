@@ -2,6 +2,7 @@
 //! on the number of rayon's threads.
 
 mod covariance;
+mod gains;
 mod layer;
 mod matrix;
 mod predictor;
@@ -52,6 +53,11 @@ impl LayerSample {
     fn count_slices(&self) -> usize {
         self.channels.len() / self.channel_count
     }
+
+    fn read_slice(&self, slice_index: usize) -> Vec<Channel> {
+        let channels = &self.channels[slice_index * self.channel_count..][..self.channel_count];
+        Vec::from_iter(channels.iter().map(|channel| channel.map(f16::to_f32)))
+    }
 }
 
 pub struct LayerStatistics {
@@ -87,6 +93,7 @@ pub fn fit_calibration(
         previous_layer = Some(inputs);
         finish_layer();
     }
+    gains::correct_gains(&mut codec, layers);
     let slice_count = layers[0].sample.count_slices();
     let counts = (0..slice_count)
         .into_par_iter()
@@ -107,12 +114,7 @@ fn round_sample<'a>(
 ) -> Encoder<'a> {
     let mut encoder = Encoder::new(codec, 1);
     for LayerStatistics { sample, .. } in layers {
-        let slice = &sample.channels[slice_index * sample.channel_count..][..sample.channel_count];
-        let mut channels: Vec<_> = slice
-            .iter()
-            .map(|channel| channel.map(f16::to_f32))
-            .collect();
-        encoder.round_layer(&mut channels);
+        encoder.round_layer(&mut sample.read_slice(slice_index));
     }
     encoder
 }
