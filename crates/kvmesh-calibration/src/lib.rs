@@ -29,8 +29,9 @@ pub use self::runner::Runner;
 /// The estimated KL divergences to try, until the measured one meets the target. Half the divergence
 /// costs about a fifth more bytes.
 const DIVERGENCES: [f64; 4] = [0.0025, 0.0015, 0.0009, 0.0005];
-/// The KL divergence that coding should add to the control's at most.
-const TARGET_ADDED_DIVERGENCE: f64 = 0.004;
+/// The KL divergence that coding should add to the control's at most. A tenth of it is for the keys'
+/// gain.
+const TARGET_ADDED_DIVERGENCE: f64 = 0.0045;
 /// A model is refused if even the finest calibration adds more.
 const MAX_ADDED_DIVERGENCE: f64 = 0.01;
 

@@ -208,26 +208,3 @@ fn calibration_and_records_give_the_stored_digest() {
     }
     assert_eq!(&hasher.finalize().to_hex()[..16], "7f940fa3e9618a7e");
 }
-
-#[test]
-fn coarse_rounding_does_not_shrink_the_state() {
-    let mut rng = Generator::seed_from_u64(6);
-    let mut layer = LayerStatistics {
-        sample: LayerSample::new(CHANNEL_COUNT),
-        metrics: vec![Matrix::identity(HEAD_SIZE).scale(METRIC_WEIGHT); 2],
-    };
-    (0..400).for_each(|_| layer.sample.add_slices(&draw_slice(&mut rng)[0]));
-    let codec = Codec::parse(&fit_calibration(&[layer], 0.01, &[7; 32], || ())).unwrap();
-    let (mut squares, mut products) = (0.0, 0.0);
-    for _ in 0..100 {
-        let exact = draw_slice(&mut rng).swap_remove(0);
-        let mut rounded = exact.clone();
-        SliceEncoder::new(&codec, 1).round_layer(&mut rounded);
-        for (exact, rounded) in exact.as_flattened().iter().zip(rounded.as_flattened()) {
-            squares += f64::from(exact * exact);
-            products += f64::from(exact * rounded);
-        }
-    }
-    let slope = products / squares;
-    assert!((slope - 1.0).abs() < 0.004, "{slope}");
-}

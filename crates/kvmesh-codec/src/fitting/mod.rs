@@ -2,7 +2,6 @@
 //! on the number of rayon's threads.
 
 mod covariance;
-mod gains;
 mod layer;
 mod matrix;
 mod predictor;
@@ -17,6 +16,10 @@ pub use self::matrix::Matrix;
 use crate::sparse::kernel::{AnyKernel, GROUP_CHANNELS, MAX_HEAD_SIZE};
 use crate::sparse::{Encoder, SparseCodec};
 use crate::{Channel, MAX_MAGNITUDE, SLICE_TOKENS, clamp_magnitude};
+
+/// Noise in the keys flattens the mean attention like a higher temperature, which costs recall. Keys
+/// are scaled up by this times the divergence to compensate. See `journal/recall.md`.
+const KEY_GAIN_PER_DIVERGENCE: f64 = 1.2;
 
 /// One layer's state for many tokens. It takes half the memory of `f32`.
 #[derive(Clone)]
@@ -53,11 +56,6 @@ impl LayerSample {
     fn count_slices(&self) -> usize {
         self.channels.len() / self.channel_count
     }
-
-    fn read_slice(&self, slice_index: usize) -> Vec<Channel> {
-        let channels = &self.channels[slice_index * self.channel_count..][..self.channel_count];
-        Vec::from_iter(channels.iter().map(|channel| channel.map(f16::to_f32)))
-    }
 }
 
 pub struct LayerStatistics {
@@ -88,12 +86,14 @@ pub fn fit_calibration(
     };
     let mut previous_layer = None;
     for statistics in layers {
-        let (layer, inputs) = fit_layer(statistics, metric_scale, previous_layer.as_ref());
+        let (mut layer, inputs) = fit_layer(statistics, metric_scale, previous_layer.as_ref());
+        for scale in &mut layer.synthesis.scales[..layer.means.len() / 2] {
+            *scale *= (1.0 + KEY_GAIN_PER_DIVERGENCE * divergence) as f32;
+        }
         codec.layers.push(layer);
         previous_layer = Some(inputs);
         finish_layer();
     }
-    gains::correct_gains(&mut codec, layers);
     let slice_count = layers[0].sample.count_slices();
     let counts = (0..slice_count)
         .into_par_iter()
@@ -114,7 +114,12 @@ fn round_sample<'a>(
 ) -> Encoder<'a> {
     let mut encoder = Encoder::new(codec, 1);
     for LayerStatistics { sample, .. } in layers {
-        encoder.round_layer(&mut sample.read_slice(slice_index));
+        let slice = &sample.channels[slice_index * sample.channel_count..][..sample.channel_count];
+        let mut channels: Vec<_> = slice
+            .iter()
+            .map(|channel| channel.map(f16::to_f32))
+            .collect();
+        encoder.round_layer(&mut channels);
     }
     encoder
 }
