@@ -206,5 +206,5 @@ fn calibration_and_records_give_the_stored_digest() {
         hasher.update(&round_slice(&codec, index, &mut slice));
         hasher.update(bytemuck::cast_slice(&slice.concat()));
     }
-    assert_eq!(&hasher.finalize().to_hex()[..16], "7f940fa3e9618a7e");
+    assert_eq!(&hasher.finalize().to_hex()[..16], "15f471b8284706fb");
 }

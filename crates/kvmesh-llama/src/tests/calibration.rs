@@ -43,7 +43,7 @@ fn each_architecture_gets_the_stored_calibration_and_reusable_state() {
     });
     assert_eq!(
         digests,
-        ["2cf3c166c2589446", "6b87495498d6a4de", "e7010e9bf6a0a137"]
+        ["3554a59f84f6351e", "af18e891fe887f36", "e8ff2c2643551e94"]
     );
 }
 

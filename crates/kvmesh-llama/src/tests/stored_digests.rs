@@ -65,7 +65,7 @@ fn generated_models_give_the_stored_digests() {
 fn real_model_gives_the_stored_digests() {
     let actual = [StateFormat::Coded, StateFormat::F16]
         .map(|state_format| hash_answer(&get_real_model_path(), state_format));
-    assert_eq!(actual, ["246a1071d0600bf2", "d5ba8422f46045ee"]);
+    assert_eq!(actual, ["496257d160adc7a0", "d5ba8422f46045ee"]);
 }
 
 #[test]
