@@ -29,9 +29,8 @@ pub use self::runner::Runner;
 /// The estimated KL divergences to try, until the measured one meets the target. Half the divergence
 /// costs about a fifth more bytes.
 const DIVERGENCES: [f64; 4] = [0.0025, 0.0015, 0.0009, 0.0005];
-/// The KL divergence that coding should add to the control's at most. A tenth of it is for the keys'
-/// gain.
-const TARGET_ADDED_DIVERGENCE: f64 = 0.0045;
+/// The KL divergence that coding should add to the control's at most.
+const TARGET_ADDED_DIVERGENCE: f64 = 0.0035;
 /// A model is refused if even the finest calibration adds more.
 const MAX_ADDED_DIVERGENCE: f64 = 0.01;
 
@@ -61,7 +60,8 @@ pub type Result<T> = std::result::Result<T, CalibrationError>;
 pub struct Report {
     pub bytes_per_token: usize,
     pub uncoded_bytes_per_token: usize,
-    /// The mean KL divergence of the predictions from those with uncoded state, in nats.
+    /// The mean KL divergence of the predictions from those with uncoded state, in nats. It omits
+    /// each text's worst position, where any change may flip the prediction.
     pub divergence: f64,
     /// The same for [`quality::ControlHook`].
     pub control_divergence: f64,
