@@ -864,3 +864,25 @@ A model that had written none of them read these commits, and five earlier ones 
 
 The scenarios `merge` and `catch-up` of `audit features` expected three of six boxes to confirm an edit. `merge` keeps its halves, whose edits must now exit with 3 and still merge, with the latest in effect also for two computers.
 It adds changing majorities, after which one copy of the last confirmed edit remains. `catch-up` stops two boxes instead of three. `collusion` failed in its setup, on a missing directory.
+Another model read these replacements, the fuzzer's correction and the audit's power losses (`61d31de5`, `738ce3b8`, `b6342f57`, `fd54ffb5`). It accepted all four, and found `738ce3b8` and `fd54ffb5` stricter.
+
+`cf5331a6` settles the objection to `e351ecc2`, and adds three mutants of the log. Those and three older ones were each reported in at least 3 of 12 seeds. The other mutants compiled, and were not run.
+
+## Tests changed after `e5087d37`
+
+A model that had written none of them read these commits, and every other that removes a line of a test or checker. It ran none with a bug injected.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| `7230ab72` | Closures are entries | Accepted. The fuzzer and S3's test are stricter. **Two workloads shrank with the format:** the slow joiner's closure has three chunks instead of ten, and the closure during peer sampling one instead of two. The property test no longer signs its closures |
+| `c47a37a8` | The test of a large cache reads the holder's own summaries | Accepted. With a third box's stale summary, the old form would have passed without any verification |
+| `158c4d8b` | A mass restart has a limit of packets again | **Stricter.** It answers the objection to `9f580938` |
+| `b894c7c0` | Longer contexts with 1 GB | Accepted. It follows a measurement, and gains the default model |
+| `2ec634da`, `756a5ff9`, `70abfc69` | A further engine, kernel or field | **Stricter** |
+| `de13ac5c` | New digests of calibrations | Accepted. Those of uncoded state are unchanged |
+| `09141157`, `9903c2ba` | The guide uses a rollout, and a report has a further field | Accepted. The guide no longer shows a mesh with two models |
+| `8312b94f` | The fetch buffer is measured by the holder's uploads | Accepted. A prompt's total no longer bounds the buffer. The first range is narrower, and the second equal |
+| `b26f8d8e` | Staged files count towards a full cache, and are not probed | Accepted, and weaker by those files, which are within the budget. A new test requires a violation once the file is gone. The audit still counts a staged file that a power loss has removed |
+| `718d1afb`, `255c4bf8` | The daily limit of writes is 940 MB instead of 900 | Accepted as a change of the product, which the manual states. The soak's 1 GB stays. `718d1afb` also widens the times of a new test's power cut, without saying so |
+| `ab7bb051`, `371ef256`, `7db46513` | S3, P7 and P147 leave the known issues | **Stricter.** Their cases are unchanged, and must pass. In form, the last two are not commits of their own |
+| `9aac909a`, `e62b1329`, `02193b89`, and the series of rollouts and staged files | Interfaces, imports, and tests that the same series had added | Equal |
