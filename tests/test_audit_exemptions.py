@@ -30,6 +30,8 @@ def test_wiped_node_is_exempt_only_without_a_reachable_member(partitioned_nodes:
     record = create_record(Fault(0, "wipe", 101, 104, restarted_at=103.9))
     record.link_faults.append(LinkFault(partitioned_nodes, "partition", 100, 140))
     exchange = Exchange(0, "model", "", "openai", False, [], [], 1, started_at=120, ended_at=121, error="status 404")
+    assert not is_template_unavailable(record, exchange)
+    exchange.error = 'status 503: this box has no model "house", but could not check for newer templates'
     assert is_template_unavailable(record, exchange) == is_exempt
 
 

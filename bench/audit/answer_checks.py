@@ -20,6 +20,8 @@ from bench.audit.stand_in import compute_template_seeds, run_stand_in
 
 # A node that has reached no member for this long inserts the text that it has.
 ISOLATION_TIMEOUT_S = 60.0
+# Of the 503 that a node which is not current gives an unknown name.
+UNCHECKED_NAME_ERROR = "could not check for newer templates"
 
 
 def format_reference_key(messages: Messages, max_tokens: int) -> str:
@@ -82,7 +84,7 @@ def get_min_current_version(record: Record, exchange: Exchange) -> int:
 
 def is_template_unavailable(record: Record, exchange: Exchange) -> bool:
     """Whether the node refused the template's name after losing its records, with no member to get them from."""
-    if exchange.kind != "model" or "status 404" not in (exchange.error or ""):
+    if exchange.kind != "model" or UNCHECKED_NAME_ERROR not in (exchange.error or ""):
         return False
     started_at = exchange.started_at - RECORD_SPREAD_LIMIT_S
     periods = [
