@@ -10,7 +10,7 @@ use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::quorum::{QuorumSet, compute_write_size};
 use kvmesh_log::templates::{TemplateEdit, TemplateEntries, TemplateHistory};
-use kvmesh_log::{Entry, HISTORY_LENGTH, Key, NameHash, Register};
+use kvmesh_log::{Entry, HISTORY_LENGTH, Key, NameHash, Register, ZoneId};
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::operator::{
     self, ChangeError, ChangeTarget, Route, Snapshot, fetch_snapshot, find_route, read_quorum,
@@ -43,6 +43,8 @@ pub struct Change {
     pub subject: Subject,
     /// The node that it was submitted to.
     pub node: usize,
+    /// The zone that first confirms it.
+    zone: ZoneId,
     pub signing_time: Instant,
     pub confirmation_time: Option<Instant>,
     /// The signed record of a revocation, or else empty.
@@ -225,7 +227,8 @@ impl ChangeLog {
                     .confirmation_time
                     .is_some_and(|time| time < start_time)
             {
-                let is_valid = change.is_in_register(&snapshot.register)
+                let mut entries = change.iter_zone_entries(snapshot.zone);
+                let is_valid = entries.all(|entry| snapshot.register.contains(&entry.id()))
                     || self.may_be_hidden(change.signing_time, Instant::now());
                 findings.check("command_view", is_valid, || {
                     format!(
@@ -300,6 +303,7 @@ impl ChangeLog {
         let change = Change {
             subject,
             node,
+            zone: snapshot.zone,
             signing_time: Instant::now(),
             confirmation_time: None,
             record: get_first_record(&signed.records),
@@ -469,6 +473,12 @@ fn compute_expected_texts(changes: &[Change], meshes: &[&Mesh]) -> TemplateTexts
 }
 
 impl Change {
+    /// Iterates over the entries that `zone` must have. A closure stays in its own zone.
+    pub fn iter_zone_entries(&self, zone: ZoneId) -> impl Iterator<Item = &Arc<Entry>> {
+        (self.entries.iter())
+            .filter(move |entry| zone == self.zone || entry.body().key.is_site_wide())
+    }
+
     fn is_staging(&self) -> bool {
         self.texts[1].is_some()
     }

@@ -62,7 +62,9 @@ impl CurrencyChecker {
                 .confirmation_time
                 .is_some_and(|time| Some(time) < node_start_time)
             {
-                let ids = change.entries.iter().map(|entry| entry.id());
+                let ids = change
+                    .iter_zone_entries(mesh.log().zone())
+                    .map(|entry| entry.id());
                 required_entries.extend(ids.map(|id| (id, change.signing_time)));
             }
         }
