@@ -418,7 +418,7 @@ fn copies_of_published_templates_keep_the_daily_write_budget() {
             );
         }
         sleep_seconds(25 * 3600).await;
-        assert!(get_written_mb(1) > 900);
+        assert!(get_written_mb(1) > 940);
     });
 }
 
