@@ -25,6 +25,7 @@ The first block of a template on the house text stores 256 tokens for 80 of its 
 - **Forecast.** A new template predicts 2.5 more, halving every 20 minutes. An edit predicts one to four more within a day: one if the budget covers two sets of copies.
 - **Designated holders.** Boxes copy a template at the same time, and would all omit the same blocks. So while they can afford 60 % of the bytes, a hash designates a fifth of them for each template. The others count on those.
   Below 60 %, neighbors divide the templates [by elections and summaries](first-copies.md), and an elected copy is exempt from most of the price.
+- **False advertisements** of long templates would raise the price for all others. So the plan leaves out a template whose copy has failed, or whose member has spent its share.
 - **Waits** now include the time to restore the template, during which the fetch of its back already runs.
 - **The budget** is 900 MB instead of 800, of 940 for all background writes. Staged blocks are now charged when they are written, and so need no reserve.
 

@@ -353,7 +353,9 @@ impl Planner {
     /// Chooses the mode and the prices.
     fn update_plan(&mut self) {
         let replicator = self.replicator.clone();
-        let templates = replicator.advertisements.list_advertisements(|_| true);
+        let mut templates = replicator.advertisements.list_advertisements(|_| true);
+        let staged_hashes = replicator.cache.list_staged_hashes();
+        templates.retain(|template| self.is_obtainable(template, &staged_hashes));
         let available_bytes = replicator.budgets.count_replica_bytes();
         let estimate_demand = || {
             (replicator.write_forecast.lock()).estimate_demand(
@@ -382,6 +384,25 @@ impl Planner {
                 &replicator.sample_templates(&templates),
             ),
         };
+    }
+
+    /// False advertisements must not reserve the writes. An attempt to copy one fails, and many
+    /// attempts spend its member's share.
+    fn is_obtainable(&self, template: &Advertisement, staged_hashes: &BTreeSet<KeyHash>) -> bool {
+        let replicator = &self.replicator;
+        let is_share_spent = || {
+            let advertiser = replicator.advertisements.get_index().get(&template.version);
+            (advertiser
+                .map(|(id, _)| id)
+                .into_iter()
+                .chain(template.sponsor))
+            .any(|member| replicator.member_shares.is_member_share_spent(member))
+        };
+        let is_held = |key_hash: &KeyHash| {
+            staged_hashes.contains(key_hash) || replicator.env.store.contains_hash(*key_hash)
+        };
+        template.key_hashes.iter().any(is_held)
+            || !(self.attempt_counts.contains_key(&template.version) || is_share_spent())
     }
 
     fn select_copy_mode(&self, templates: &[Arc<Advertisement>], write_coverage: f64) -> CopyMode {

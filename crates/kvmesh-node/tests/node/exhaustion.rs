@@ -109,6 +109,33 @@ fn one_off_templates_of_one_member_take_a_bounded_share_of_the_background_budget
 }
 
 #[test]
+fn false_advertisements_reserve_no_writes() {
+    run_simulation(async {
+        let settings = Settings {
+            cache_budget_bytes: 1_000_000_000,
+            ..Settings::default()
+        };
+        let mesh = TestMesh::start(16, settings).await;
+        // No box has these texts, whose state would take 2 GB.
+        for slot in 0..16 {
+            let text = format!("{slot} {}", "a ".repeat(30_000));
+            advertise_text(&mesh, LAST_SLOT - slot, &text, false);
+        }
+        sleep_seconds(600).await;
+        let request = create_marked_request(&create_text("word", 700));
+        mesh.ask(1, request.clone()).await;
+        sleep_seconds(600).await;
+        for index in 2..16 {
+            let answer = mesh.ask(index, request.clone()).await;
+            assert!(
+                answer.sources.local_tokens >= 700,
+                "node {index}: {answer:?}"
+            );
+        }
+    });
+}
+
+#[test]
 fn false_advertisements_take_at_most_half_of_the_flash() {
     run_simulation(async {
         let settings = Settings::default();
