@@ -631,13 +631,13 @@ fn suspended_prefill_that_fills_the_memory_tier_loses_no_block_to_its_preemptor(
         };
         // The tier holds 2,048 tokens.
         settings.engine.profile.max_unsaved_bytes = 8 << 20;
-        settings.engine.profile.max_snapshot_tokens = 400;
+        settings.engine.profile.max_snapshot_tokens = 272;
         let mesh = TestMesh::start(1, settings).await;
-        let long = create_marked_request(&create_text("long", 2400));
+        let long = create_marked_request(&create_text("long", 2300));
         let short = create_request("short", 0);
-        let (long, short) = futures::join!(mesh.ask(0, long), ask_after(&mesh, 0, 53.0, short));
+        let (long, short) = futures::join!(mesh.ask(0, long), ask_after(&mesh, 0, 52.0, short));
         assert!(short.ttft_s < 1.5, "{short:?}");
-        // Computing takes 56.5 s, and the other answer under 2 s.
-        assert!(long.ttft_s < 59.5, "{long:?}");
+        // Computing takes 54 s, and the other answer about 1 s. A lost block would add over 3 s.
+        assert!(long.ttft_s < 56.5, "{long:?}");
     });
 }
