@@ -34,7 +34,7 @@ For a day after an edit, copies on that text now get a fifth of the remaining bu
 That gain is small, and may be noise. With all prompts counted, the p99 would be about 6 s, so the target of 5 s is missed. Nearly all of the tail follows the fourth edit, probably because the price still lets the first three spend the budget.
 Four edits and the library need 1.8 GB. With that budget, only the 15 minutes of computing after each edit would remain; that is calculated, not measured.
 
-To try: a hard share per edit, and copies that stay in the memory tier without a write.
+[A general price on writes](write-price.md) has since replaced this one, and also traces granite.
 
 A test of this price found that an advertiser's own copy had one signature after an edit, and was in no catalog. It now asks the second verifier.
 

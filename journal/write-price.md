@@ -31,12 +31,17 @@ The first block of a template on the house text stores 256 tokens for 80 of its 
 
 ## granite on `default-cache`
 
-| Step | p95 | p99 | Prompts that fetch or compute a gap |
+| Step | p95 | p99 | Prompts that lack a part of their template |
 | --- | --- | --- | --- |
-| Before, with 32 MiB buffers and 47.6 tokens/s | 0.99 | 6.90 | 3 % |
-| The price, with one more template per new one, halving every hour (55.6 tokens/s from here on) | 2.07 | 4.15 | 8 % |
+| Before, with 32 MiB buffers and 47.6 tokens/s | 0.99 | 6.90 | 4 % |
+| The price, with one more template per new one, halving every hour (55.6 tokens/s from here on) | 2.07 | 4.15 | 9 % |
 | 2.5 more, halving every 20 minutes, and 860 MB | 1.86 | 2.55 | 12 % |
-| (That, with a prior of 8 uses instead of 1, which flattens the values) | 1.83 | 2.49 | 11 % |
+| (That, with a prior of 8 uses instead of 1, which flattens the values) | 1.83 | 2.49 | 12 % |
+| 900 MB | 1.34 | 2.11 | 10 % |
+| The same on seed 2 | 1.27 | 1.99 | 8 % |
+
+Fetches of gaps raise the peak's traffic to 127 KB/s, from 44 with SmolLM2; it was 189 before. The distance to the roofline is mostly the reserve for templates that are yet to appear, about 95 MB.
+The next step would be gaps of whole slices instead of blocks, by storing a shorter last block: the slowest prompts lack a full block and a short one, and many others nothing.
 
 ## A day of edits
 
@@ -55,7 +60,7 @@ The roofline is then that of [a small cache](tail-roofline.md).
 
 - **A forecast of 5** per new template left 190 MB unspent at the peak, and was slower on 100 boxes (4.16 against 3.25).
 - **Repairs by value.** A box that had lost its blocks copied the most valuable templates first, instead of the most used. `faults-default-cache` went from 1.85 to 2.69, probably because its designated templates outranked the popular ones, and all seemed new to it.
-  It now uses the old order, no designation and no forecast.
+  With the old order, no designation and no forecast, it has 1.47. Wiped boxes in their first minutes remain: they compute 6,700 tokens a minute.
 
 ## Zones
 
