@@ -317,7 +317,9 @@ async fn update_operator_file(disk: &dyn Disk, credentials: &Credentials) -> std
 }
 
 /// Keeps a brief disk error from costing a restart.
-async fn retry_at_start<T, E>(operation: impl AsyncFn() -> Result<T, E>) -> Result<T, E> {
+pub(crate) async fn retry_at_start<T, E>(
+    operation: impl AsyncFn() -> Result<T, E>,
+) -> Result<T, E> {
     for _ in 1..START_ATTEMPT_COUNT {
         if let Ok(value) = operation().await {
             return Ok(value);

@@ -18,6 +18,7 @@ use super::state::{Attempt, Failure, SwitchState, Targets, apply_targets};
 use crate::config::Config;
 use crate::model::integrity::verify_model_files;
 use crate::model::load_model;
+use crate::serve::retry_at_start;
 
 /// Names the kind whose saved attempt this process is to make.
 pub const SWITCH_VARIABLE: &str = "KVMESH_SWITCH";
@@ -42,7 +43,8 @@ impl Startup {
         operator: Option<PublicKey>,
         program_path: PathBuf,
     ) -> Self {
-        let state = SwitchState::load(&open_disk(&base_config.data_directory), operator).await;
+        let disk = open_disk(&base_config.data_directory);
+        let state = retry_at_start(async || SwitchState::load(&disk, operator).await).await;
         Self {
             state: (state.inspect_err(|error| {
                 tracing::warn!("ignoring the rollouts until their state is readable: {error}");
@@ -138,11 +140,13 @@ impl Startup {
             }
             let load = async {
                 let config = apply_targets(&self.base_config, &targets)?;
-                self.verify_targets(&targets).await?;
+                // A fallback has another fingerprint, which discards the cache.
+                retry_at_start(async || self.verify_targets(&targets).await).await?;
                 if was_starting == Some(true) {
                     self.check_model(&config).await?;
                 }
-                anyhow::Ok((self.load_verified_model(&config).await?, config))
+                let model = retry_at_start(async || self.load_verified_model(&config).await);
+                anyhow::Ok((model.await?, config))
             };
             match load.await {
                 Ok(result) => {

@@ -309,6 +309,34 @@ fn damaged_model_is_downloaded_again_while_the_box_uses_its_own() {
 }
 
 #[test]
+fn transient_read_error_at_a_start_keeps_the_rolled_out_model() {
+    let mut building = Building::start(1, |_, _| {});
+    let path = building.write_model("tiny.gguf", TinyModel::new(1));
+    building.run_rollout(&["model", &path, "--accept-members"]);
+    let test_box = &mut building.boxes[0];
+    wait_for_report(test_box, "/model_name", "tiny");
+    for (file_name, failure_count) in [("tiny.gguf", 1), ("selections", 3)] {
+        test_box.stop_process(Signal::TERM);
+        let source = format!(
+            "#include <errno.h>\n#include <fcntl.h>\n#include <string.h>\n#include <unistd.h>\n\
+             int open64(const char *path, int flags, int mode) {{ static int count;\n\
+             if (!strstr(path, \"{file_name}\") || count++ >= {failure_count})\n\
+             return openat(AT_FDCWD, path, flags, mode);\n\
+             write(2, \"injected EIO\\n\", 13); errno = EIO; return -1; }}"
+        );
+        let source_path = test_box.write_file("open.c", &source);
+        let library_path = format!("{source_path}.so");
+        let options = ["-shared", "-fPIC", &source_path, "-o", &library_path];
+        assert!(Command::new("cc").args(options).status().unwrap().success());
+        let mut command = create_logging_command(test_box);
+        command.env("LD_PRELOAD", library_path);
+        test_box.start_command(command);
+        assert_eq!(count_log_lines(test_box, "injected EIO"), failure_count);
+        assert_eq!(count_log_lines(test_box, "serving tiny"), 1, "{file_name}");
+    }
+}
+
+#[test]
 fn model_that_crashes_a_later_start_is_given_up_at_the_next() {
     let mut building = Building::start(1, |_, _| {});
     let path = building.write_model("tiny.gguf", TinyModel::new(1));
