@@ -539,7 +539,7 @@ A model that wrote none of these changes read the changed lines of tests, checke
 
 | Commit | Change | Decision |
 | --- | --- | --- |
-| `46cd178` | Packet budgets subtract the product's count of periodic packets, and one subtracts the measured idle frames. An idle box may send a packet every 8 s instead of 300 | **Weaker; forced** in a healthy mesh. Closed by `a75ed9a`: [56 packets/s instead of 6](../docs/performance.md#this-release) among 600 idle boxes |
+| `46cd178` | Packet budgets subtract the product's count of periodic packets, and one subtracts the measured idle frames. An idle box may send a packet every 8 s instead of 300 | **Weaker; forced** in a healthy mesh. Closed by `a75ed9a`: [56 packets/s instead of 6](../docs/performance.md) among 600 idle boxes |
 | | The same subtraction with dead neighbors, after a power cut and with a dishonest member | **Unjustified.** It has no cap, so a storm of comparisons passes. Closed by `40bab91`: at most the idle limit is subtracted |
 | | After a private prompt, the packet count equals that count instead of 0 | **Weaker than forced.** A prompt that triggers a comparison passes. Closed by `40bab91`: a run without the prompt has equal times, paths and lengths |
 | | An isolated box may wait 60 s instead of 2.1, and one with a late network 30 s instead of 11 | **Weaker; forced** by [the fix of outdated texts](bugs/W6-late-network.md). The latter must now have the current text |

@@ -69,12 +69,12 @@ Audit figures cover both engines unless the row names one.
 | **Operator changes** | | | |
 | A confirmed change is on three boxes, and survives power losses and old or empty disks | Audit | 313 publications; 18 kills of the whole mesh, with two of the copies wiped | Kept |
 | | Fuzz; Machines | 55,928 changes; 451 publications and 52 revocations | Kept |
-| A publication, activation or rollback puts the intended text into effect, and loses no earlier text | Audit; `template_races::` | 78 edits, of which 26 were rollbacks from a second computer; 10 tests | Kept. Two computers in different partitions [can both be confirmed](../docs/protocol.md#limits-of-records) |
+| A publication, activation or rollback puts the intended text into effect, and loses no earlier text | Audit; `template_races::` | 78 edits, of which 26 were rollbacks from a second computer; 10 tests | Kept. Two computers in different partitions [can both be confirmed](../docs/guarantees.md#deadlines-that-can-be-missed) |
 | A box inserts a template's current text, also after a start on an old disk | Audit; `old_disk_catches_up`, `slow_first_sync` | 67 answers; 2 tests | Kept if it reaches a member within 10 s of its start, and syncs within 60 s. At `13734e8`, which waited only 10 s, **one other answer had the previous text** |
 | A box catches up after a pause, and answers no stale request | `bench/audit_pause.py`; `resumed_box`, `pauses::` | 4 pauses of real processes; 4 tests | Kept |
 | A new box joins over a path that loses 90 %, and a probe is amplified at most threefold | `lossy_join::`, `repetition::` | All their tests | Kept |
 | A revocation reaches every connected box within a minute | Fuzz | 82,738 deadlines | Kept in all random seeds. **Broken** in 2 of the 10 hardest, for boxes in their first join over a path that loses 95 % |
-| | Audit; Machines; [simulated peaks](../docs/threat-model.md#non-members-and-revoked-boxes) and [partitions](#records) | 9; 11; 56 and 35 revocations | Kept, with [limits in partitions](../docs/protocol.md#limits-of-records) |
+| | Audit; Machines; [simulated peaks](../docs/threat-model.md#non-members-and-revoked-boxes) and [partitions](#records) | 9; 11; 56 and 35 revocations | Kept, with [limits in partitions](../docs/guarantees.md#deadlines-that-can-be-missed) |
 | A non-member or revoked box receives nothing, even from a box with an old or empty disk | Audit; Fuzz; `non_member_gets_no_data`, `revocation_ends_open_streams`, `catch_up::` | 164 publications, 167 prompts and 91 neighbors; all seeds; 6 tests | Kept, **except by [a box that reaches none with the revocation](../docs/threat-model.md#non-members-and-revoked-boxes)** |
 | The operator's guide works, command by command | `--test operator_guide` | 8 tests | Kept |
 | Files of 0.1.0, 0.2.0 and 0.3.0 open whole | `--test compatibility` | 3 data directories of each | Kept |
