@@ -17,7 +17,7 @@ pub struct RolloutTotals {
     /// The same for the chunks that the busiest holder sent.
     pub max_sent_copy_count: f64,
     /// The longest time for which one radio waited for chunks and blocks in the measured period,
-    /// between the event and the last completion.
+    /// between the event and the last chunk.
     pub busiest_domain_airtime_s: f64,
     /// That, as a share of that period.
     pub busiest_domain_share: f64,
@@ -34,24 +34,20 @@ impl RolloutTotals {
             let completion = Event::FileCompleted { hash: id.hash };
             Some(trace.iter().find(|item| item.value == completion)?.time_s - start_s)
         }));
-        let mut sent_copy_counts = BTreeMap::<_, f64>::new();
+        let (mut sent_copy_counts, mut end_s) = (BTreeMap::<_, f64>::new(), *start_s);
         for item in (evidence.traces.iter().flatten()).filter(|item| item.time_s >= *start_s) {
             if let Event::ChunkReceived { source } = item.value {
+                end_s = end_s.max(item.time_s);
                 *sent_copy_counts.entry(source).or_default() += 1.0 / count_chunks(&id) as f64;
             }
         }
-        let duration_s = completion_times_s
-            .iter()
-            .flatten()
-            .copied()
-            .fold(0.0, f64::max);
         let samples = &evidence.traffic_samples;
         let last_index = samples.len() - 1;
         let first = &samples[samples
             .partition_point(|sample| sample.time_s <= *start_s)
             .saturating_sub(1)];
         let last = &samples[samples
-            .partition_point(|sample| sample.time_s <= start_s + duration_s)
+            .partition_point(|sample| sample.time_s <= end_s)
             .min(last_index)];
         let airtime_s = std::iter::zip(&first.value.nodes, &last.value.nodes)
             .map(|(first, last)| last.transfer_airtime_s - first.transfer_airtime_s)
