@@ -52,8 +52,42 @@ A box waits `downloads on its channel × a chunk's time / share` between chunks.
 Those runs assumed 34 downloads per channel. With 20 MB, that took 10,236 s at a domain of 11.2 %, and 10,328 s at 10.3 % while a fifth of the boxes failed.
 The busiest radio hears about 41 downloads and not 34, because the sources form an irregular graph. The product assumes 42, so that it keeps its share there too.
 
+## Results
+
+Seeds that were not tuned on, at the default share. A fifth of the boxes are killed or lose power for good during the first 6,430 s. In the zones, one gateway of each fails too. No run had a violation, and every surviving box got the file.
+
+| Workload | Seed | Median; last box (s) | Against 6,430 s | Against 8,400 s | Domain | Copies per box; most from one holder |
+| --- | --- | --- | ---: | ---: | ---: | --- |
+| `rollout` | 101 | 11,717; 13,091 | 2.04 | 1.56 | 8.0 % | 1; 3.1 |
+| | 102 | 11,862; 12,813 | 1.99 | 1.53 | 8.2 % | |
+| | 103 | 11,956; 13,780 | 2.14 | 1.64 | 7.8 % | |
+| `rollout-zones`, 1,500 boxes | 101 | 12,156; 13,772 | 2.14 | 1.64 | 7.9 % | 1; 6.2 |
+
+**The target of 1.5 is missed against both bounds.** Against the second, three causes remain:
+
+- A chunk takes 0.185 s and not 0.162 s: headers, acknowledgments, 2 % loss, and links below 7.4 Mbps.
+- All boxes keep the pace that the busiest domain allows before any box fails, which is a fifth slower than a typical domain would allow.
+- The last box ends 8 to 15 % after the median, because a box that has waited for a source never catches up. A bounded credit would shorten that, and was not tried.
+
+**A real model.** The median box takes 77 s per chunk and the last up to 90 s, so 380 MB take 62 to 72 hours. That is extrapolated, not run. `--airtime-percent` divides it, and a USB drive at several boxes does not.
+On `flat`, every box assumes one channel for all 600, so the same model would take a month. That was not run.
+
+**Memory.** While one real process received 1 GB from the command in 34 s and served chunks to another, its anonymous memory rose from 2.6 to 4.4 MB. The command's peak was 31 MB.
+
+**The switch.** `model-switch`, seed 1, has 1,500 prompts an hour, SmolLM2's profile and 1 GB. Each box restarts for 20 s in its turn, without waiting until it is idle, and loses its cache. That run preceded the staging of copies in files.
+
+| TTFT (s) | Prompts | p50 | p95 | p99 | Maximum |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| The half hour before | 797 | 0.4 | 1.1 | 3.9 | 11.8 |
+| The 4.5 hours from the entry | 7,405 | 0.4 | 4.1 | 8.7 | 23.4 |
+| Of those, with the published template | 3,622 | 0.3 | 0.6 | 0.9 | 6.6 |
+| Of those, with a marked one | 2,744 | 0.9 | 7.0 | 11.6 | 23.4 |
+
+Nine prompts met a restart. The waits had not recovered at the end, because boxes copy the library again. Control traffic averaged 248 packets/s and 3.6 % of the busiest domain, and reached 469 packets/s in the first five minutes.
+
 ## Wrong guesses
 
 - **Contention.** A third of the boxes were 3 to 9 times too slow, and I blamed the waves in which pushed chunks cross a neighborhood. Replacing the push changed nothing.
   Their intervals were constant: the pacer estimates the radios in range from the share of near landmarks, and gave them 100 to 300. Asking again stayed, because a holder then keeps no waiting streams.
 - **Several sources would even out the domains.** They gained 1 % of airtime. They stayed because one slow source no longer sets a box's pace, which gained 8 % of time.
+- **The neighbors' estimates would show a degraded link.** They come from old probes, so a box kept such a source. Four chunks in a row at a third of the estimate now demote it. The results above precede that change.
