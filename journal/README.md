@@ -105,6 +105,7 @@ Each file records one design decision: the problem, every option with its number
 - [The state codec](state-codec.md)
 - [The codec's speed](codec-speed.md)
 - [A faster state codec, calibrated from the GGUF file](sparse-codec.md)
+- [Recall with coded state](recall.md)
 
 ## APIs and packaging
 

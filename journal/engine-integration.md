@@ -17,7 +17,7 @@
   | **Compute them again** | 0.08 s |
 
   The node already supported an alignment. With 16 in the stand-in, 31 of its 193 tests failed, but none by a panic of the node or a wrong answer. The failures that I read count tokens exactly or derive keys themselves.
-  One opt-in privacy test (pasted templates) saw a job end 0.3 s apart, against a limit of 0.1 s. Its cause was not traced.
+  One opt-in privacy test (pasted templates) saw a job end 0.3 s apart, against a limit of 0.1 s. Its cause was not traced. It has since passed with this alignment, and now runs with both.
 - **One checkpoint.** Those 8 tokens are a third of a warm question. So the sequence remembers the unrounded rows of the one slice in which the last truncation fell. From the second question on, a repeated system text costs nothing,
   unless the idle box preloads another conversation in between. With 1.5 s between questions, 3 of 5 kept the checkpoint. Keeping it across imports would let it outlive the provenance and the cache salt of its tokens.
   The node still decides which tokens a prompt may reuse, so the checkpoint adds no timing channel between private and shared text.

@@ -124,6 +124,6 @@ The control is in parentheses, and recall is that of uncoded state.
 
 **SmolLM2-135M misses the aim for facts:** the interval excludes 0. With coded state it recalls 65.9 % of them and 27.1 % of the tools. [The old engine and format](state-codec.md#quality) had 67.1 and 27.4 %, on
 more cases of the same series. The intervals may be too narrow, since that of granite's control excludes 0 too, but we count it as a loss. The calibration's probes quote text, and none asks for a fact;
-such probes are the next thing to try. A finer step has little room under 3,600 bytes.
+[a later entry](recall.md) found another cause, and changed this calibration.
 
 Two texts exceed the aims for size: Korean has 3,605 bytes with SmolLM2-135M, and the GFDL 6,039 with granite. That license also has granite's highest divergence, with the control too. The other two English texts have 0.011 (0.007 and 0.008).
