@@ -43,6 +43,8 @@ A first series at the lower load gave 90, 41 and 25 tokens/s. Its kernels had de
 
 The profiles were then measured three times with a release build, on four vCPUs that ran nothing else. Other vCPUs were busy, and the reference ran at 196 to 245 tokens/s.
 SmolLM2 had 112, 115 and 112 tokens/s, and 0.32, 0.30 and 0.31 ms. Granite's Q5_0 had 57, 54 and 56 tokens/s, and 0.38, 0.38 and 0.39 ms. So the load had favored the first by 6 %, and cost the second 14 %.
+After [SmolLM2's new calibration](recall.md) and faster kernels, three more runs gave 114, 126 and 123 tokens/s with 0.33, **0.38** and 0.34 ms, and for granite 58, 56 and 58 tokens/s with 0.32 to 0.33 ms.
+The files keep the earlier, slower prefill rates, with which the workloads were measured. They took only the decoding times, and SmolLM2's import time and 3,321 bytes.
 
 The profile of `f16` state was removed, because no box has that size any more.
 
