@@ -48,7 +48,57 @@ SmolLM2's shape at 1,200 tokens with AVX2 on a quiet Zen 3, unless marked * for 
 | Huge pages for slices | Nothing, and 20 % of attention on the Zen 5*. Not kept |
 | 3 instead of 4 tokens per AVX2 tile; aligned spills | 7 % slower; within the noise. Not kept |
 
-Decoding reads one stream per thread. A loop that reads four streams got 28 instead of 21 GB/s, so interleaving tiles is the next thing to try.
+Decoding reads one stream per thread. A loop that reads four streams got 28 instead of 21 GB/s, but on the Zen 5 one, two and four streams with a kernel's work got 33, 33 and 32.
+
+## A second round
+
+Prefill of 1,280 tokens with coded state and one thread, on the Zen 5. Two builds computed each batch in turn. None changes a bit.
+
+| Change | Gain by itself |
+| --- | --- |
+| An AVX-512 kernel for the codec, which had 11 % of the time, with a cheaper softmax loop | SmolLM2: 7 %. With AVX2, which gets only the loop, 2 % |
+| Both runs of 4- and 5-bit codes in 16 bits, with the same loop | Q5_0 with AVX2: 3 %. NEON has the same change, untimed |
+| Four groups share their reductions when they are quantized | SmolLM2: 3.5 % with AVX-512, and none with AVX2 |
+| Other tile shapes, or inputs interleaved by token, in a C model of the kernel | None. All reached 75 % of the peak: 36 of its 132 operations apply scales |
+| Q6_K's center as an integer, which saves 2 or 3 of 16 operations but changes bits | -27 to +1 % with AVX-512, where LLVM spilled registers; 2 to 5 % with AVX2. Not kept |
+
+Q6_K, with two scales per group, remains the worst case against llama.cpp.
+
+## Through HTTP
+
+Each cell has kvmesh's median in ms, and llama-server's time over it, with the range. Weight types are granite's. Seeds were 21 to 23. The other 28 vCPUs had a load average of 50 to 130, and one-thread runs ran four at a time.
+The build had SmolLM2's calibration without [the keys' gain](recall.md).
+
+| Model, threads, instructions | Prefill at 1200 | Prefill at 4000 | Question at 1200 | Question at 4000 | Decode at 1200 | Decode at 4000 | Tool call |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| SmolLM2, 1, AVX2* | 2,374: 1.76 (1.3 to 2.6) | 9,583: 2.79 (2.6 to 3.6) | 166: 1.14 (0.5 to 3.4) | 127: 2.07 (0.7 to 2.6) | 10: 2.35 (1.4 to 4.7) | 15: 2.50 (2.0 to 3.0) |  |
+| SmolLM2, 1, AVX2 | 1,893: 2.74 (2.3 to 3.1) | 9,151: 3.02 (2.7 to 3.1) | 76: 1.95 (1.2 to 3.7) | 113: 2.41 (1.4 to 4.0) | 10: 2.06 (1.5 to 3.1) | 15: 2.96 (1.6 to 4.6) |  |
+| SmolLM2, 4, AVX2 | 726: 2.52 (2.0 to 2.8) | 3,624: 2.51 (2.4 to 2.8) | 36: 2.21 (0.8 to 3.1) | 65: 2.36 (1.7 to 4.3) | 6: 2.35 (1.6 to 6.6) | 8: 3.10 (2.1 to 3.9) |  |
+| Q5_0, 1, AVX2* | 4,170: 3.95 (2.9 to 4.1) | 19,196: 3.86 (3.7 to 4.2) | 154: 3.09 (1.4 to 3.8) | 217: 2.84 (1.4 to 4.5) | 17: 2.52 (2.0 to 4.6) | 24: 2.95 (2.0 to 4.2) | 415: 3.75 (1.9 to 6.5) |
+| Q5_0, 4, AVX2 | 1,398: 3.80 (2.5 to 5.2) | 5,618: 3.95 (3.7 to 5.2) | 60: 3.13 (1.9 to 8.2) | 82: 3.10 (2.5 to 4.9) | 9: 2.89 (1.8 to 5.4) | 11: 2.75 (1.6 to 3.2) | 141: 4.87 (3.4 to 8.9) |
+| SmolLM2, 1, best* | 960: 4.79 (3.5 to 5.0) | 3,503: 7.31 (6.8 to 7.4) | 99: 1.67 (0.9 to 6.6) | 75: 2.63 (0.5 to 7.0) | 10: 2.20 (1.5 to 3.1) | 12: 2.39 (1.9 to 3.7) |  |
+| SmolLM2, 4, best* | 413: 3.02 (3.0 to 5.6) | 1,725: 4.75 (4.5 to 5.7) | 51: 3.86 (1.1 to 21.6) | 53: 2.83 (0.6 to 17.5) | 6: 2.90 (1.6 to 11.8) | 7: 2.62 (2.0 to 4.4) |  |
+| The same, seeds 24 to 29 | 366: 4.21 (3.9 to 4.7) |  | 21: 4.08 (1.5 to 7.2) |  | 6: 2.34 (1.5 to 4.5) |  |  |
+| Q5_0, 1, best* | 1,813: 6.12 (6.0 to 7.3) | 8,586: 5.67 (5.6 to 6.3) | 77: 3.92 (1.4 to 7.0) | 95: 3.58 (2.0 to 6.3) | 14: 3.03 (2.1 to 4.1) | 19: 2.76 (2.4 to 3.9) | 201: 6.04 (3.9 to 9.5) |
+| Q5_0, 4, best | 676: 5.27 (4.9 to 8.8) | 2,835: 6.15 (5.4 to 8.2) | 31: 4.77 (2.5 to 6.3) | 56: 3.84 (2.0 to 5.0) | 8: 2.42 (1.8 to 3.4) | 10: 2.82 (2.1 to 3.2) | 94: 5.84 (3.8 to 31.0) |
+| Q8_0, 1, AVX2 | 5,036: 2.37 (2.3 to 3.4) |  | 113: 2.68 (1.1 to 4.0) |  | 21: 1.89 (1.4 to 3.2) |  |  |
+| The same, Ollama API | 4,236: 3.15 (2.1 to 3.2) |  | 135: 2.43 (1.7 to 3.8) |  | 22: 2.07 (1.4 to 3.2) |  |  |
+| Q8_0, 1, best | 2,053: 5.66 (4.4 to 5.9) |  | 55: 5.42 (2.6 to 8.0) |  | 19: 2.12 (1.0 to 3.6) |  |  |
+| Q4_0, 1, AVX2* | 3,844: 2.64 (2.4 to 3.2) |  | 114: 1.68 (1.0 to 3.7) |  | 12: 2.62 (1.7 to 4.1) |  |  |
+| Q4_0, 1, AVX2 | 3,962: 2.34 (2.1 to 3.0) |  | 129: 1.75 (1.3 to 2.7) |  | 13: 2.20 (1.8 to 2.6) |  |  |
+| Q4_0, 1, best* | 1,709: 4.03 (3.2 to 4.2) |  | 85: 1.89 (1.1 to 3.5) |  | 12: 2.13 (1.8 to 2.9) |  |  |
+| Q4_K_M, 1, AVX2 | 4,331: 2.23 (1.8 to 2.5) |  | 117: 2.35 (1.2 to 3.2) |  | 16: 2.05 (1.4 to 2.7) |  |  |
+| Q4_K_M, 1, best* | 1,722: 3.88 (3.2 to 4.9) |  | 68: 2.24 (1.1 to 3.9) |  | 14: 1.99 (1.2 to 2.9) |  |  |
+| Q6_K, 1, AVX2 | 4,562: 2.20 (1.7 to 2.3) |  | 144: 2.34 (1.0 to 3.6) |  | 20: 1.87 (1.4 to 2.5) |  |  |
+| Q6_K, 1, best | 2,127: 2.74 (2.0 to 3.1) |  | 74: 3.24 (2.0 to 4.1) |  | 15: 2.21 (1.5 to 2.6) |  |  |
+
+\* One box served all rounds. While idle it preloaded an earlier round's text, which had more uses, so many questions also restored their prefix. The benchmark now starts a box for each text.
+A box does not favor its most recent prompt, and whether it should was not tested.
+
+## Checks
+
+`scripts/test-sanitizer.sh` found nothing with scalar, AVX2, AVX-VNNI and AVX-512 kernels. It covers neither ARM nor data races.
+Three generated models had the stored calibrations with each of those, and under QEMU as a Cortex-A53 and a Cortex-A76.
 
 ## ARM, estimated
 
