@@ -36,6 +36,8 @@ pub struct Submitter {
 impl Submitter {
     pub fn submit_prompt(&self, request: CompletionRequest) -> Result<Completion, SubmitError> {
         let submitted_at = Instant::now();
+        // A request that has waited for a text gets it before the log announces it.
+        self.templates.update_published_texts();
         let marked_text = self
             .templates
             .find_marked_text(&request.prompt, request.shared_prefix_bytes)?;

@@ -56,6 +56,9 @@ pub struct TemplateRegistry {
     /// What `published` was derived from, in name order.
     #[new(default)]
     loaded_templates: Mutex<Vec<PublishedTemplate>>,
+    /// Of the texts that changed since the last [`Self::load_published_texts`].
+    #[new(default)]
+    changed_names: Mutex<BTreeSet<String>>,
     #[new(default)]
     profile_cache: Mutex<ProfileCache>,
     #[new(default)]
@@ -75,13 +78,17 @@ impl TemplateRegistry {
         self.published.lock().list_texts()
     }
 
-    /// Tokenizes the published texts that changed, and returns their names. One that does not fit
-    /// the context is skipped.
+    /// Returns the names of the texts that changed since the last call.
     pub fn load_published_texts(&self) -> BTreeSet<String> {
+        self.update_published_texts();
+        std::mem::take(&mut self.changed_names.lock())
+    }
+
+    /// Tokenizes the published texts that changed. One that does not fit the context is skipped.
+    pub fn update_published_texts(&self) {
         let templates =
             (self.env.mesh.as_ref()).map_or_else(Vec::new, Mesh::get_published_templates);
         let mut loaded = self.loaded_templates.lock();
-        let mut changed_names = BTreeSet::new();
         for pair in (loaded.iter()).merge_join_by(&templates, |old, new| old.name.cmp(&new.name)) {
             let (name, template) = match pair {
                 EitherOrBoth::Both(old, new) if is_same_template(old, new) => continue,
@@ -93,7 +100,7 @@ impl TemplateRegistry {
                     template.and_then(|template| self.tokenize_published_text(template, is_staged));
                 let (mut published, text_name) = (self.published.lock(), (is_staged, name.clone()));
                 if text.is_some() || published.get(&text_name).is_some() {
-                    changed_names.insert(name.clone());
+                    self.changed_names.lock().insert(name.clone());
                 }
                 match text {
                     Some(text) => published.insert(text),
@@ -102,7 +109,6 @@ impl TemplateRegistry {
             }
         }
         *loaded = templates;
-        changed_names
     }
 
     fn tokenize_published_text(
