@@ -41,6 +41,8 @@ pub struct Evidence {
     pub template_versions: BTreeMap<String, Vec<TemplateVersion>>,
     /// The client profiles, likewise.
     pub profile_versions: BTreeMap<String, Vec<Arc<ClientProfile>>>,
+    /// The name of each client profile that was submitted.
+    pub profile_publications: Vec<Timed<String>>,
     /// Each with the time at which it began.
     pub faults: Vec<Timed<Fault>>,
     /// Each with the time at which it began.
@@ -89,6 +91,7 @@ impl Evidence {
         }
         shift_items(&mut self.publications, offset_s);
         shift_items(&mut self.rollouts, offset_s);
+        shift_items(&mut self.profile_publications, offset_s);
         shift_items(&mut self.faults, offset_s);
         shift_items(&mut self.control_intervals, offset_s);
         shift_items(&mut self.corrupted_files, offset_s);

@@ -8,7 +8,7 @@ use kvmesh_node::TokenSources;
 
 use super::Run;
 use super::prompts::{describe_prompt, get_wait_end_s, group_prompts_by_node};
-use super::templates::get_template_wait_end_s;
+use super::templates::{get_template_wait_end_s, is_cut_off};
 use crate::evidence::{PromptEvidence, PromptOutcome, Timed};
 
 const MAX_FALLBACK_DELAY_S: f64 = 2.0;
@@ -32,6 +32,9 @@ pub struct PromptDelay {
     pub discarded_time_s: f64,
     /// The signers that the prompt restarted for, except those for which its node had restarted one before `sent_s`.
     pub lost_signer_nodes: Vec<usize>,
+    /// The part of `period` in which it or an earlier prompt may have waited for a selected template or
+    /// profile. Such a prompt already uses the engine, but its answer is withheld.
+    pub template_wait_s: f64,
     pub sent_s: f64,
 }
 
@@ -74,6 +77,13 @@ pub(super) fn find_unanswered_prompts(run: &Run) -> Vec<String> {
                 if run.evidence.exempt_answer_lines.contains(&prompt.line)
                     && cause.contains("the answer so far is wrong")
                     && find_discarded_time_s(&run.evidence.traces[prompt.node], prompt) > 0.0 =>
+            {
+                return None;
+            }
+            // A box with an old disk lacks the template until it reaches another.
+            PromptOutcome::Failed { cause }
+                if cause.contains("could not check for newer templates")
+                    && is_cut_off(run, prompt) =>
             {
                 return None;
             }
@@ -341,6 +351,10 @@ fn measure_prompt_delay(
         early_suspension_count: count_early_suspensions(trace, prompt),
         delay_s: own_time_s - compute_local_ttft_s(run, sources),
         lost_signer_nodes: list_newly_lost_signers(run, prompt),
+        template_wait_s: (prompts.iter())
+            .filter(|other| other.sent_s <= prompt.sent_s)
+            .map(|other| get_template_wait_end_s(run, other).min(period.end) - start_s)
+            .fold(0.0, f64::max),
         sent_s: prompt.sent_s,
         discarded_time_s: find_discarded_time_s(trace, prompt),
         period,

@@ -1,5 +1,7 @@
 //! The promises of operator changes: an answer used a version of its template that was allowed.
 
+use std::ops::Add;
+
 use super::Run;
 use super::prompts::{describe_prompt, get_wait_end_s, group_prompts_by_node};
 use crate::evidence::{PromptEvidence, PromptOutcome, TemplateVersion};
@@ -8,6 +10,8 @@ use crate::evidence::{PromptEvidence, PromptOutcome, TemplateVersion};
 const MAX_PROPAGATION_S: f64 = 60.0;
 /// A request waits at most this long, for a text or from the start of its box.
 const MAX_TEMPLATE_WAIT_S: f64 = 60.0;
+/// A request with tools waits at most this long for the text of a client profile.
+const MAX_PROFILE_WAIT_S: f64 = 10.0;
 /// For one quorum read, after an outage that the box noticed.
 const MAX_OUTAGE_WAIT_S: f64 = 2.0;
 /// A box notices an outage within this time.
@@ -160,7 +164,7 @@ fn list_return_times_s(run: &Run, node: usize, min_pause_s: f64) -> impl Iterato
 }
 
 /// Whether the node of `prompt` could reach no other member since its start, or for long enough to notice.
-fn is_cut_off(run: &Run, prompt: &PromptEvidence) -> bool {
+pub(super) fn is_cut_off(run: &Run, prompt: &PromptEvidence) -> bool {
     let start_s = list_return_times_s(run, prompt.node, MAX_UNNOTICED_PAUSE_S)
         .filter(|time_s| *time_s <= prompt.sent_s)
         .fold(prompt.sent_s - MAX_UNNOTICED_OUTAGE_S, f64::max);
@@ -202,5 +206,19 @@ pub(super) fn get_template_wait_end_s(run: &Run, prompt: &PromptEvidence) -> f64
         .filter(|time_s| *time_s <= prompt.sent_s)
         .map(|time_s| time_s + MAX_TEMPLATE_WAIT_S)
         .fold(prompt.sent_s + max_wait_s, f64::max)
+        .add(get_max_profile_wait_s(run, prompt))
         .min(end_s)
+}
+
+/// A node may learn of a profile's edit only when it returns, or when a partition ends.
+fn get_max_profile_wait_s(run: &Run, prompt: &PromptEvidence) -> f64 {
+    let period = prompt.sent_s - MAX_PENDING_EDIT_S..get_wait_end_s(prompt);
+    let was_absent = run.timeline.was_down(prompt.node, &period)
+        || run.timeline.was_separated(prompt.node, &period);
+    let is_pending = (run.evidence.profile_publications.iter())
+        .any(|edit| edit.time_s < period.end && (was_absent || edit.time_s >= period.start));
+    match is_pending && !prompt.request.get_tools().is_empty() {
+        true => MAX_PROFILE_WAIT_S,
+        false => 0.0,
+    }
 }

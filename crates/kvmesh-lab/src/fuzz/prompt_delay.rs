@@ -60,7 +60,7 @@ pub fn check_prompt_delays(
         let flash_s = operation_count as f64 * latency_ms as f64 / 1e3;
         findings.check_delay(
             check_name,
-            delay.delay_s - flash_s - excused_s,
+            delay.delay_s - flash_s - excused_s - delay.template_wait_s,
             MAX_FETCH_DELAY_S,
             || {
                 format!(

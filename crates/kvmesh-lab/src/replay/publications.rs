@@ -63,6 +63,7 @@ impl<'a> Phase<'a> {
         } = publication;
         let mut evidence = self.replay.evidence.borrow_mut();
         (evidence.profile_versions.entry(name.clone()).or_default()).push(profile.clone());
+        (evidence.profile_publications).push(self.add_timestamp(name.clone()));
         let mut locks = self.replay.publication_locks.borrow_mut();
         let lock = locks.entry(format!("client:{name}")).or_default().clone();
         Box::pin(async move {
