@@ -331,9 +331,9 @@ pub trait Cluster {
         Ok(())
     }
 
-    /// Whether prompts select confirmed templates as their model. Otherwise they send the text. The
+    /// Whether prompts select `_name` as their model once it is confirmed. Otherwise they send the text. The
     /// replay can check a version only if `publish_template` makes and confirms every edit.
-    fn selects_templates(&self) -> bool {
+    fn selects_template(&self, _name: &str) -> bool {
         true
     }
 

@@ -5,8 +5,8 @@ use std::path::Path;
 
 use kvmesh_lab::cluster::ClusterSettings;
 use kvmesh_lab::fuzz::{
-    Case, FuzzOutcome, count_faults, generate_case, generate_estate_case, generate_rollout_case,
-    run_case,
+    Case, FuzzOutcome, count_faults, generate_case, generate_client_case, generate_estate_case,
+    generate_rollout_case, run_case,
 };
 use kvmesh_lab::policy::LabPolicy;
 use kvmesh_lab::soak::{generate_soak_case, run_soak};
@@ -146,6 +146,18 @@ fn file_of_a_rollout_reaches_every_member_reproducibly() {
             "two runs of seed {seed} differ"
         );
     }
+}
+
+#[test]
+fn fixed_client_cases_keep_every_promise() {
+    let mut versions = std::collections::BTreeSet::new();
+    for seed in 0..6 {
+        let outcome = run_content(&generate_client_case(seed, None));
+        assert_eq!(outcome.failures, [""; 0], "seed {seed}");
+        let prompts = outcome.evidence.prompts.iter();
+        versions.extend(prompts.filter_map(|prompt| prompt.template.client_profile_version));
+    }
+    assert!(versions.len() > 1, "{versions:?}");
 }
 
 /// Each file is a case that once failed, named after its cause.

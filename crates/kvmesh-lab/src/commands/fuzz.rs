@@ -16,8 +16,8 @@ use super::outcome::{
 use crate::checker::{CaseCounts, WorstDelays};
 use crate::files::{create_directory, read_text_file};
 use crate::fuzz::{
-    Case, FaultCounts, FuzzOutcome, count_faults, generate_case, generate_collusion_case,
-    generate_estate_case, generate_rollout_case, run_case,
+    Case, FaultCounts, FuzzOutcome, count_faults, generate_case, generate_client_case,
+    generate_collusion_case, generate_estate_case, generate_rollout_case, run_case,
 };
 use crate::links::Routing;
 
@@ -43,6 +43,9 @@ pub struct FuzzOptions {
     /// Spreads a rollout's file in each seed, and makes every third an estate
     #[arg(long = "rollout", conflicts_with_all = ["case_paths", "has_collusion", "is_estate"])]
     has_rollout: bool,
+    /// Adds a client profile, its edits and its households' prompts to each seed
+    #[arg(long = "clients", conflicts_with_all = ["case_paths", "has_collusion", "is_estate", "has_rollout"])]
+    has_clients: bool,
     /// The number of seeds to run at once
     #[arg(long = "jobs", value_name = "COUNT", default_value = "1")]
     job_count: NonZero<usize>,
@@ -80,6 +83,8 @@ pub fn fuzz_seeds(options: FuzzOptions) -> Result<ExitCode> {
         generate_collusion_case
     } else if options.has_rollout {
         generate_rollout_case
+    } else if options.has_clients {
+        generate_client_case
     } else if options.is_estate {
         generate_estate_case
     } else {

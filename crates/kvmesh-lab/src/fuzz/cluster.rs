@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::Findings;
 use super::case::{Action, Case, Edit, Injection};
 use super::changes::{ChangeLog, Request, Subject};
+use super::client_profiles::{CLIENT_TEMPLATE_NAME, ProfilePublisher};
 use super::currency::CurrencyChecker;
 use super::dishonesty::{WrongPositions, forge_block_files};
 use super::final_state::check_final_state;
@@ -31,7 +32,7 @@ use crate::cluster::{Answer, ChatRequest, Cluster, ClusterSettings, ModelVariant
 use crate::evidence::{Evidence, PromptEvidence, Timed};
 use crate::links::TrafficCounters;
 use crate::simulation::SimulatedCluster;
-use crate::workload::{LinkFault, Publication, RolloutEvent};
+use crate::workload::{LinkFault, ProfilePublication, Publication, RolloutEvent};
 
 const REVOCATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const ROLLOUT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -53,6 +54,7 @@ pub struct FaultyCluster<'a> {
     stopped_nodes: RefCell<BTreeSet<usize>>,
     pub(super) change_log: ChangeLog,
     currency_checker: CurrencyChecker,
+    profile_publisher: ProfilePublisher,
     revocation: OnceCell<Revocation>,
     wrong_positions: WrongPositions,
 }
@@ -87,6 +89,7 @@ impl<'a> FaultyCluster<'a> {
             stopped_nodes: RefCell::default(),
             change_log: ChangeLog::default(),
             currency_checker: CurrencyChecker::default(),
+            profile_publisher: ProfilePublisher::default(),
             revocation: OnceCell::new(),
             wrong_positions,
         })
@@ -365,6 +368,9 @@ impl Cluster for FaultyCluster<'_> {
     }
 
     async fn publish_template(&self, publication: &Publication) -> Result<()> {
+        if self.selects_template(&publication.name) {
+            return self.inner.publish_template(publication).await;
+        }
         let Publication { node, name, text } = publication.clone();
         self.submit_change(node, Request::Publish { name, text })
             .await;
@@ -382,8 +388,16 @@ impl Cluster for FaultyCluster<'_> {
         Ok(())
     }
 
-    fn selects_templates(&self) -> bool {
-        false
+    async fn publish_client_profile(&self, publication: &ProfilePublication) -> Result<()> {
+        (self
+            .profile_publisher
+            .publish_profile(&self.inner, publication))
+        .await;
+        Ok(())
+    }
+
+    fn selects_template(&self, name: &str) -> bool {
+        name == CLIENT_TEMPLATE_NAME
     }
 
     async fn stop_node(&self, node: usize, is_power_off: bool) -> Result<()> {

@@ -9,9 +9,14 @@ use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
 
 use super::case::{Action, CaseWriter, Edit};
+use super::client_profiles::CLIENT_TEMPLATE_NAME;
 
 const TEMPLATE_COUNT: usize = 5;
 const TEMPLATE_NAMES: [&str; 2] = ["house", "kitchen"];
+/// Only a household has the last one.
+const TOOL_IDS: [&str; 5] = ["light", "climate", "cover", "fan", "script"];
+/// For the publication of the clients' template.
+const FAULT_FREE_PERIOD_S: f64 = 20.0;
 const FAULT_PERIOD_S: f64 = 400.0;
 /// After all faults have ended.
 const RECOVERY_PERIOD_S: f64 = 200.0;
@@ -54,6 +59,7 @@ enum Variant {
     Plain,
     Collusion,
     Rollout,
+    Clients,
 }
 
 fn generate_estate_case_with(seed: u64, node_count: Option<usize>, variant: Variant) -> String {
@@ -63,6 +69,11 @@ fn generate_estate_case_with(seed: u64, node_count: Option<usize>, variant: Vari
         (count / zone_count).max(5)
     });
     generate_case_with(seed, Some(zone_count * zone_size), Some(zone_size), variant)
+}
+
+/// Like [`generate_case`], but a client profile is published and edited, and half of the prompts are its client's.
+pub fn generate_client_case(seed: u64, node_count: Option<usize>) -> String {
+    generate_case_with(seed, node_count, None, Variant::Clients)
 }
 
 fn generate_case_with(
@@ -89,6 +100,7 @@ fn generate_case_with(
     }
     let mut generator = Generator {
         rng,
+        has_clients: variant == Variant::Clients,
         zone_size,
         node_count,
         time_s: 0.0,
@@ -140,6 +152,7 @@ struct Flapping {
 
 struct Generator {
     rng: Xoshiro256PlusPlus,
+    has_clients: bool,
     node_count: usize,
     /// Only for an estate.
     zone_size: Option<usize>,
@@ -204,6 +217,11 @@ impl Generator {
             self.inject(Action::LateJoin { node });
         }
         self.add_fault("kill", self.roles.late_nodes.clone());
+        if self.has_clients {
+            self.add_client_texts();
+            self.add_profile_publication(0);
+            self.advance_time(FAULT_FREE_PERIOD_S);
+        }
         (0..self.node_count).for_each(|node| self.add_disk_faults(node));
         if self.rng.random() {
             let faults = Action::DeliveryFaults {
@@ -452,6 +470,9 @@ impl Generator {
         if self.stopped_nodes.contains(&node) {
             return;
         }
+        if self.has_clients && self.rng.random_bool(0.3) {
+            return self.add_profile_publication(node);
+        }
         let name = TEMPLATE_NAMES[usize::from(self.rng.random_bool(0.3))].to_owned();
         let create_edit = |edit| Action::Edit {
             node,
@@ -487,7 +508,65 @@ impl Generator {
         }
     }
 
+    fn add_client_texts(&mut self) {
+        let ids = [
+            CLIENT_TEMPLATE_NAME,
+            "paragraph",
+            "edited",
+            "home0",
+            "home1",
+            "home2",
+        ];
+        for id in ids.into_iter().chain(TOOL_IDS) {
+            let tokens = self.rng.random_range(10..300);
+            self.writer.add_text(json!({"id": id, "tokens": tokens}));
+        }
+        let name = CLIENT_TEMPLATE_NAME;
+        self.roles.publishing_nodes.push(0);
+        self.add_event(
+            "publish",
+            json!({"node": 0, "name": name, "instructions": [name]}),
+        );
+    }
+
+    fn draw_tools(&mut self, ids: &[&'static str]) -> Vec<&'static str> {
+        let mut ids = ids.to_vec();
+        ids.shuffle(&mut self.rng);
+        ids.truncate(self.rng.random_range(1..=ids.len()));
+        ids
+    }
+
+    fn add_profile_publication(&mut self, node: usize) {
+        let recordings = ["home0", "home1", "home1"].map(|home| {
+            let tools = self.draw_tools(&TOOL_IDS[..TOOL_IDS.len() - 1]);
+            json!({"paragraphs": ["paragraph", home], "tools": tools})
+        });
+        let publication = json!({"node": node, "name": "voice", "template": CLIENT_TEMPLATE_NAME, "recordings": recordings});
+        self.add_event("publish_client", publication);
+    }
+
+    fn add_client_prompt(&mut self) {
+        let node = self.choose_active_node();
+        let paragraph = if node % 4 == 3 { "edited" } else { "paragraph" };
+        let client = json!({
+            "paragraphs": [paragraph, format!("home{}", node % 3)],
+            "tools": self.draw_tools(&TOOL_IDS),
+        });
+        let prompt = json!({
+            "node": node,
+            "instructions": [CLIENT_TEMPLATE_NAME],
+            "client": client,
+            "user_tokens": self.rng.random_range(1..20),
+            "max_tokens": self.rng.random_range(1..12),
+        });
+        self.prompt_times_s.push(self.time_s);
+        self.add_event("prompt", prompt);
+    }
+
     fn add_prompt(&mut self) {
+        if self.has_clients && self.rng.random() {
+            return self.add_client_prompt();
+        }
         let instructions = self.choose_instructions(0);
         self.add_prompt_with(instructions);
     }

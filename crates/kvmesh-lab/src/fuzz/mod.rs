@@ -9,6 +9,7 @@
 
 mod case;
 mod changes;
+mod client_profiles;
 mod cluster;
 mod currency;
 mod dishonesty;
@@ -35,7 +36,8 @@ pub(crate) use case::{Action, CaseWriter, Edit};
 pub(crate) use cluster::FaultyCluster;
 pub use fault_counts::{FaultCounts, count_faults};
 pub use generator::{
-    generate_case, generate_collusion_case, generate_estate_case, generate_rollout_case,
+    generate_case, generate_client_case, generate_collusion_case, generate_estate_case,
+    generate_rollout_case,
 };
 
 use crate::checker::{CaseCounts, PromptDelay, WorstDelays, check_promises_with_restarts};

@@ -28,7 +28,10 @@ impl<'a> Phase<'a> {
         };
         if request.template_name.is_some() {
             request.system_text = prompt.system_text[prompt.instruction_bytes..].into();
-        } else if prompt.is_marked || self.cluster.selects_templates() {
+        } else if prompt.is_marked
+            || (prompt.template_name.as_ref())
+                .is_none_or(|name| self.cluster.selects_template(name))
+        {
             request.shared_prefix_bytes = prompt.instruction_bytes;
         }
         request

@@ -23,7 +23,7 @@ impl<'a> Phase<'a> {
             .publications
             .push(self.add_timestamp(publication.clone()));
         let publish = self.confirm_publication(publication);
-        if !self.cluster.selects_templates() {
+        if !self.cluster.selects_template(name) {
             return Box::pin(publish.map_ok(drop));
         }
         let versions = evidence.template_versions.entry(name.clone()).or_default();
