@@ -33,7 +33,15 @@ from bench.harness.lab_mesh import (
     wait_until,
 )
 from bench.harness.memory import create_memory_size_wrapper
-from bench.measure.homes import AREAS, Home, create_device, create_home, record_requests, send_demonstration_commands
+from bench.measure.homes import (
+    AREAS,
+    DEVICE_KINDS,
+    Home,
+    create_device,
+    create_home,
+    record_requests,
+    send_demonstration_commands,
+)
 
 PREPARATION_TIMEOUT_S = 7200
 IDLE_TIME_S = 15
@@ -223,10 +231,13 @@ def main() -> None:
     parser.add_argument("--house-text", type=Path, required=True)
     parser.add_argument("--memory-mb", type=int, help="the RAM that the boxes assume")
     parser.add_argument("--seed", default="1")
+    parser.add_argument("--without", nargs="+", choices=DEVICE_KINDS, default=[], help="kinds that no home has")
     parser.add_argument("--other-home-count", type=int, help="measure only first commands, of homes with random tools")
     parser.add_argument("lab_options", nargs="*", default=["--nodes=4", "--prefill-tokens-per-s=43"], help="after --")
     args = parser.parse_args()
     directory = args.output_directory.resolve()
+    for domain in args.without:
+        del DEVICE_KINDS[domain]
     with ExitStack() as stack:
         mesh = run_mesh(args.binary_directory, directory, *args.lab_options, policy="default", model_path=args.model)
         office, *flats = stack.enter_context(mesh)
