@@ -104,12 +104,14 @@ class HomeAssistant:
 
 
 @contextmanager
-def run_home_assistant(executable: str, directory: Path) -> Iterator[HomeAssistant]:
-    """Start a new installation in directory."""
+def run_home_assistant(executable: str, directory: Path, hash_seed: int = 1) -> Iterator[HomeAssistant]:
+    """Start a new installation in directory. The order of some values in its tools depends on hash_seed."""
     shutil.copytree(Path(__file__).with_name("synthetic_home"), directory / "custom_components/synthetic_home")
     (directory / "configuration.yaml").write_text(HOME_ASSISTANT_CONFIGURATION)
     command = [executable, "--config", str(directory), "--skip-pip"]
-    application = run_application(command, directory, f"{HOME_ASSISTANT_URL}/api/onboarding")
+    application = run_application(
+        command, directory, f"{HOME_ASSISTANT_URL}/api/onboarding", PYTHONHASHSEED=str(hash_seed)
+    )
     with application, httpx.Client(base_url=HOME_ASSISTANT_URL, timeout=ANSWER_TIMEOUT_S) as client:
         home_assistant = HomeAssistant(client)
         home_assistant.sign_in()

@@ -248,7 +248,7 @@ def main() -> None:
         measurement.publish("template", "publish", str(args.house_text.resolve()), "--name", "house")
         measurement.publish_profiles()
         home_assistant = stack.enter_context(
-            run_home_assistant(args.household_release or args.home_assistant, directory / "hass-flat")
+            run_home_assistant(args.household_release or args.home_assistant, directory / "hass-flat", hash_seed=2)
         )
         agent_ids = {name: home_assistant.add_agent(measurement.proxy.url, name) for name in args.integrations}
         measurement.wait_until_prepared()

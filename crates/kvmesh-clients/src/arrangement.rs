@@ -3,15 +3,15 @@
 use kvmesh_engine::{Message, Role};
 use serde_json::Value;
 
-use crate::profile::{ClientProfile, PARAGRAPH_SEPARATOR};
+use crate::profile::{ClientProfile, PARAGRAPH_SEPARATOR, format_canonical_tool, get_tool_name};
 
 /// The parts of one request that equal those of a profile.
 #[derive(Debug, PartialEq, Eq)]
 pub struct ProfileMatch {
     /// The length of the public paragraphs, without the separator after them.
     paragraph_bytes: usize,
-    /// For each tool of the request, its index in the profile.
-    tool_indexes: Vec<Option<usize>>,
+    /// For each tool of the request, its index and its definition in the profile.
+    public_tools: Vec<Option<(usize, Value)>>,
     /// Of all public parts.
     pub matched_bytes: usize,
 }
@@ -21,18 +21,17 @@ impl ClientProfile {
     pub fn match_chat(&self, messages: &[Message], tools: &[Value]) -> Option<ProfileMatch> {
         let paragraph_bytes = self.count_paragraph_bytes(get_system_text(messages));
         let mut matched_bytes = paragraph_bytes;
-        let mut find_index = |tool: &Value| {
-            // Equal values can differ in the order of their keys, and so in their tokens.
-            let index = self.tools.iter().position(|other| other == tool)?;
-            let text = tool.to_string();
-            let is_identical = text == serde_json::to_string(&self.tools[index]).ok()?;
-            matched_bytes += if is_identical { text.len() } else { 0 };
-            is_identical.then_some(index)
+        let mut find_public_tool = |tool: &Value| {
+            let (index, public_tool) = (self.tools.iter().enumerate())
+                .filter(|(_, other)| get_tool_name(other) == get_tool_name(tool))
+                .find(|(_, other)| format_canonical_tool(other) == format_canonical_tool(tool))?;
+            matched_bytes += public_tool.to_string().len();
+            Some((index, public_tool.clone()))
         };
-        let tool_indexes = tools.iter().map(&mut find_index).collect();
+        let public_tools = tools.iter().map(&mut find_public_tool).collect();
         (matched_bytes > 0).then_some(ProfileMatch {
             paragraph_bytes,
-            tool_indexes,
+            public_tools,
             matched_bytes,
         })
     }
@@ -48,11 +47,13 @@ impl ClientProfile {
 }
 
 impl ProfileMatch {
-    /// Sorts the public tools first, and moves the private system text into a second system message,
+    /// Sorts the public tools first, as published, and moves the private system text into a second system message,
     /// because chat templates render the tools in the first. Takes the arguments of the match.
     pub fn arrange_chat(&self, messages: &mut Vec<Message>, tools: &mut Vec<Value>) {
-        let mut pairs: Vec<_> = (self.tool_indexes.iter().zip(tools.drain(..))).collect();
-        pairs.sort_by_key(|(index, _)| index.unwrap_or(usize::MAX));
+        let mut pairs: Vec<_> = (self.public_tools.iter().zip(tools.drain(..)))
+            .map(|(public_tool, tool)| public_tool.clone().unwrap_or((usize::MAX, tool)))
+            .collect();
+        pairs.sort_by_key(|(index, _)| *index);
         tools.extend(pairs.into_iter().map(|(_, tool)| tool));
         if !tools.is_empty() && get_system_text(messages).len() > self.paragraph_bytes {
             let mut private_text = messages[0].content.split_off(self.paragraph_bytes);

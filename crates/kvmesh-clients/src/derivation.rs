@@ -7,7 +7,9 @@ use itertools::Itertools;
 use serde_json::Value;
 
 use crate::prefix_plan::{ToolGroup, compute_universal_share, plan_prefixes};
-use crate::profile::{ClientProfile, MAX_PRIVATE_BYTES, PreparedPrefix, get_tool_name};
+use crate::profile::{
+    ClientProfile, MAX_PRIVATE_BYTES, PreparedPrefix, format_canonical_tool, get_tool_name,
+};
 use crate::recording::Recording;
 
 /// Home Assistant and MCP clients put it between a tool's provider and its own name.
@@ -181,7 +183,7 @@ fn collect_tools(recordings: &[Recording]) -> Vec<RecordedTool<'_>> {
     let (mut tools, mut indexes_by_text) = (Vec::new(), BTreeMap::new());
     for (recording_index, recording) in recordings.iter().enumerate() {
         for definition in &recording.tools {
-            let text = definition.to_string();
+            let text = format_canonical_tool(definition);
             let size_bytes = text.len();
             let index = *indexes_by_text.entry(text).or_insert(tools.len());
             if index == tools.len() {

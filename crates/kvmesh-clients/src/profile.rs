@@ -143,3 +143,30 @@ impl ClientProfile {
 pub fn get_tool_name(tool: &Value) -> &str {
     tool["function"]["name"].as_str().unwrap_or_default()
 }
+
+/// Returns a text that is equal for tools that differ only in the order of an `enum` or of `required`.
+/// Those are sets, which Python clients list in another order after each start.
+pub fn format_canonical_tool(tool: &Value) -> String {
+    let mut tool = tool.clone();
+    sort_sets(&mut tool);
+    tool.to_string()
+}
+
+fn sort_sets(schema: &mut Value) {
+    match schema {
+        Value::Array(items) => items.iter_mut().for_each(sort_sets),
+        Value::Object(fields) => {
+            for (key, value) in fields {
+                match (key.as_str(), value) {
+                    ("enum" | "required", Value::Array(items)) => {
+                        items.sort_by_cached_key(Value::to_string);
+                    }
+                    // These hold data, whose order matters.
+                    ("const" | "default" | "examples", _) => {}
+                    (_, value) => sort_sets(value),
+                }
+            }
+        }
+        _ => {}
+    }
+}

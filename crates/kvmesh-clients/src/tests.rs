@@ -175,6 +175,33 @@ fn tool_with_another_key_order_is_private() {
 }
 
 #[test]
+fn order_of_a_schemas_sets_is_that_of_the_profile() {
+    let create_tool = |values: [&str; 2], default: [u8; 2]| {
+        let step = json!({"anyOf": [{"enum": values}], "default": {"enum": default}});
+        let parameters = json!({"properties": {"step": step}, "required": values});
+        json!({"function": {"name": "volume", "parameters": parameters}})
+    };
+    let tools = [["up", "down"], ["down", "up"]].map(|values| create_tool(values, [1, 2]));
+    let recordings = [("lamp", 0), ("spot", 1)].map(|(devices, index)| Recording {
+        tools: vec![tools[index].clone()],
+        ..create_recording(devices, "hall", &[])
+    });
+    let derivation = derive_profile(&recordings, &DerivationOptions::default());
+    let profile = derivation.unwrap().profile;
+    assert_eq!(profile.tools, tools[..1]);
+    let mut actual_tools = tools[1..].to_vec();
+    let found = profile.match_chat(&[], &actual_tools).unwrap();
+    found.arrange_chat(&mut Vec::new(), &mut actual_tools);
+    assert_eq!(actual_tools, profile.tools);
+    for tool in [
+        create_tool(["up", "off"], [1, 2]),
+        create_tool(["up", "down"], [2, 1]),
+    ] {
+        assert_eq!(profile.match_chat(&[], &[tool]), None);
+    }
+}
+
+#[test]
 fn plan_covers_unrecorded_combinations_and_edited_instructions() {
     let prefixes = derive_without(&[]).unwrap().prefixes;
     assert_eq!(prefixes[0].tool_indexes, [0, 1, 2]);
