@@ -1,7 +1,7 @@
 //! Recordings, and the client profiles that are derived from them.
 
 use kvmesh::parse_recording;
-use kvmesh_clients::{ClientProfile, DerivationOptions, derive_profile};
+use kvmesh_clients::{ClientProfile, DerivationOptions, derive_profile, format_canonical_tool};
 use kvmesh_engine::{Message, Role};
 use serde_json::Value;
 
@@ -29,7 +29,7 @@ pub fn check_client_profile(input: &[u8]) {
 /// Nothing may be added or dropped, except for the blank line at which the text is divided.
 fn check_arrangement(profile: &ClientProfile, system_text: &str, mut tools: Vec<Value>) {
     let list_sorted = |tools: &[Value]| {
-        let mut texts = Vec::from_iter(tools.iter().map(Value::to_string));
+        let mut texts = Vec::from_iter(tools.iter().map(format_canonical_tool));
         texts.sort();
         texts
     };
