@@ -3,7 +3,7 @@
 The executables are `hass` and `open-webui` from PyPI. Both can contact other hosts, so run this in a network
 namespace: unshare --net sh -c 'ip link set lo up && python3 -m bench measure applications ...'
 
-A wait lasts from the user's input until the box's first text or complete call. Each box but the first is one run.
+A wait lasts from the user's input until the box's first text or complete call. Each box is one run.
 Each answer is then compared with that of a box without a cache.
 """
 
@@ -15,6 +15,7 @@ import statistics
 import time
 from collections import defaultdict
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from functools import partial
@@ -46,6 +47,9 @@ from bench.measure.homes import (
 PREPARATION_TIMEOUT_S = 7200
 IDLE_TIME_S = 15
 CHAT_TOPICS = ["noise", "bicycles", "pets", "the laundry", "guests", "parcels", "barbecues", "rubbish", "fire", "keys"]
+TEXT_CASE = "until the text after any calls"
+# By case: the wait and the request of each run.
+Results = dict[str, list[tuple[float, Exchange]]]
 
 
 @dataclass
@@ -57,8 +61,7 @@ class Measurement:
     proxy: ChatProxy
     # The arguments of the commands that published the template and the profiles.
     publications: list[list[str]] = field(default_factory=list)
-    # By case: the wait and the request of each run.
-    results: dict[str, list[tuple[float, Exchange]]] = field(default_factory=lambda: defaultdict(list))
+    results: Results = field(default_factory=lambda: defaultdict(list))
 
     def publish(self, *arguments: str) -> None:
         self.publications.append(list(arguments))
@@ -141,12 +144,15 @@ class Measurement:
             case = f"`{integration}`: before the chat"
             self.measure_chat(index, partial(self.measure_command, case, home_assistant, agent_id, flat, homes[index]))
 
-        self.compare_answers()
         edit_path, start_time = self.directory / "edit.txt", time.monotonic()
         edit_path.write_text(f"The lift is out of order on Friday.\n{self.args.house_text.read_text()}")
-        self.publish("template", "publish", str(edit_path), "--name", "house", "--when-ready")
-        print(f"The edit was activated after {time.monotonic() - start_time:.0f} s", flush=True)
-        measure_round("after a staged edit")
+        with ThreadPoolExecutor() as executor:
+            comparison = executor.submit(self.compare_answers, list(self.publications), self.results)
+            self.results = defaultdict(list)
+            self.publish("template", "publish", str(edit_path), "--name", "house", "--when-ready")
+            print(f"The edit was activated after {time.monotonic() - start_time:.0f} s", flush=True)
+            measure_round("after a staged edit")
+            comparison.result()
 
     def measure_chat(self, index: int, send_voice_command: Callable[[], None]) -> None:
         self.proxy.box_url = self.flats[index].url
@@ -162,7 +168,7 @@ class Measurement:
                 question = f"What do the house rules say about {topic}?"
                 start_time = self.measure_case(case, partial(chat.send_message, question))
                 wait_until(has_final_answer, "the chat has an answer", ANSWER_TIMEOUT_S)
-                self.add_result(f"{case}, until the text after any calls", self.proxy.exchanges[-1], start_time)
+                self.add_result(f"{case}, {TEXT_CASE}", self.proxy.exchanges[-1], start_time)
                 if self.proxy.exchanges[-1].answer.error:
                     break
                 time.sleep(IDLE_TIME_S)
@@ -182,29 +188,34 @@ class Measurement:
             shutil.copytree(flat.data_directory.with_suffix(".copy"), flat.data_directory)
             flat.start()
 
-    def compare_answers(self) -> None:
-        """Repeat the requests since the last publication on a new box that stores no block."""
-        directory = self.directory / f"reference-{len(self.publications)}"
-        context_tokens = json.loads(read_url(f"{self.flats[0].url}/api/ps") or "")["models"][0]["context_length"]
+    def compare_answers(self, publications: list[list[str]], results_by_case: Results) -> None:
+        """Repeat the requests on a new box that stores no block, and print the results."""
+        directory = self.directory / f"reference-{len(publications)}"
+        context_tokens = json.loads(read_url(f"{self.office.url}/api/ps") or "")["models"][0]["context_length"]
         options = ["--nodes=1", "--flash-mb=0.01", f"--context-tokens={context_tokens}"]
         mesh = run_mesh(
             self.args.binary_directory, directory, *options, policy="local-only", model_path=self.args.model
         )
         with mesh as (box,):
-            for arguments in self.publications:
+            box.command[:0] = ["nice", "--adjustment=10"]
+            box.restart()
+            for arguments in publications:
                 box.run_operator_command(directory, *(word for word in arguments if word != "--when-ready"))
-            for case, results in self.results.items():
-                waits_s, counts = [], []
-                equal_count = 0
-                for wait_s, exchange in results:
-                    answer = request_answer(box.url + exchange.path, exchange.body | {"cache_prompt": False})
-                    equal_count += answer == exchange.answer
-                    waits_s.append(wait_s)
-                    counts.append(exchange.answer.sources.get("computed_tokens"))
-                error_count = sum(exchange.answer.error is not None for _, exchange in results)
-                cells = [format_values(waits_s, ".1f"), format_values([count for count in counts if count], ".0f")]
-                print(f"| {case} | {' | '.join(cells)} | {error_count} | {equal_count} of {len(results)} |", flush=True)
-        self.results.clear()
+            for case, results in results_by_case.items():
+                answers = [exchange.answer for _, exchange in results]
+                compared = [] if self.args.no_comparison or TEXT_CASE in case else [item for _, item in results]
+                equal_count = sum(
+                    request_answer(box.url + item.path, item.body | {"cache_prompt": False}) == item.answer
+                    for item in compared
+                )
+                cells = [
+                    case,
+                    format_values([wait_s for wait_s, _ in results], ".1f"),
+                    format_values([answer.sources["computed_tokens"] for answer in answers if answer.sources], ".0f"),
+                    str(sum(answer.error is not None for answer in answers)),
+                    f"{equal_count} of {len(compared)}",
+                ]
+                print(f"| {' | '.join(cells)} |", flush=True)
 
 
 def fetch_node_status(node: Node) -> Any:
@@ -230,21 +241,22 @@ def main() -> None:
     parser.add_argument("--model", type=Path, default=DEFAULT_MODEL_PATH)
     parser.add_argument("--house-text", type=Path, required=True)
     parser.add_argument("--memory-mb", type=int, help="the RAM that the boxes assume")
+    parser.add_argument("--no-comparison", action="store_true", help="saves a whole prefill per request")
     parser.add_argument("--seed", default="1")
     parser.add_argument("--without", nargs="+", choices=DEVICE_KINDS, default=[], help="kinds that no home has")
     parser.add_argument("--other-home-count", type=int, help="measure only first commands, of homes with random tools")
-    parser.add_argument("lab_options", nargs="*", default=["--nodes=4", "--prefill-tokens-per-s=43"], help="after --")
+    parser.add_argument("lab_options", nargs="*", default=["--nodes=3", "--prefill-tokens-per-s=43"], help="after --")
     args = parser.parse_args()
     directory = args.output_directory.resolve()
     for domain in args.without:
         del DEVICE_KINDS[domain]
     with ExitStack() as stack:
         mesh = run_mesh(args.binary_directory, directory, *args.lab_options, policy="default", model_path=args.model)
-        office, *flats = stack.enter_context(mesh)
-        for node in [office, *flats] if args.memory_mb else []:
+        flats = stack.enter_context(mesh)
+        for node in flats if args.memory_mb else []:
             node.command = [*create_memory_size_wrapper(args.memory_mb), *node.command]
             node.restart()
-        measurement = Measurement(args, directory, office, flats, stack.enter_context(run_proxy(office.url)))
+        measurement = Measurement(args, directory, flats[0], flats, stack.enter_context(run_proxy(flats[0].url)))
         measurement.publish("template", "publish", str(args.house_text.resolve()), "--name", "house")
         measurement.publish_profiles()
         home_assistant = stack.enter_context(
@@ -257,5 +269,5 @@ def main() -> None:
             measurement.measure_other_homes(home_assistant, agent_ids)
         else:
             measurement.measure_households(home_assistant, agent_ids)
-        measurement.compare_answers()
+        measurement.compare_answers(measurement.publications, measurement.results)
         print(f"Peak RSS of a box: {max(read_peak_rss_mb(flat.pid) for flat in flats):.0f} MB")
