@@ -18,6 +18,7 @@ INTEGRATIONS = ["ollama", "llama_cpp"]
 ANSWER_TIMEOUT_S = 900
 HOME_ASSISTANT_URL = "http://127.0.0.1:8123"
 HOME_ASSISTANT_CONFIGURATION = "config:\nconversation:\nassist_satellite:\ndemo:\ntodo:\nsynthetic_home:\n"
+PAGE_LOAD_TIME_S = 10
 OPEN_WEBUI_PORT = 8080
 OPEN_WEBUI_ENVIRONMENT = {
     "WEBUI_AUTH": "false",
@@ -139,5 +140,7 @@ def run_open_webui(executable: str, directory: Path, box_url: str) -> Iterator[O
         page.set_default_timeout(1000 * ANSWER_TIMEOUT_S)
         page.goto(url)
         page.get_by_role("button", name="Okay, Let's Go!").click()
+        # The page ignores a message that it gets before its models and settings.
+        page.wait_for_timeout(1000 * PAGE_LOAD_TIME_S)
         yield OpenWebUi(page)
         page.screenshot(path=directory / "chat.png")
