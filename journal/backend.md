@@ -57,7 +57,7 @@ Prefill of 1,280 tokens with coded state and one thread, on the Zen 5. Two build
 | Change | Gain by itself |
 | --- | --- |
 | An AVX-512 kernel for the codec, which had 11 % of the time, with a cheaper softmax loop | SmolLM2: 7 %. With AVX2, which gets only the loop, 2 % |
-| Both runs of 4- and 5-bit codes in 16 bits, with the same loop | Q5_0 with AVX2: 3 %. NEON has the same change, untimed |
+| Both runs of 4- and 5-bit codes in 16 bits, with the same loop | Q5_0 with AVX2: 3 %. By llvm-mca, a Cortex-A53 needs 9.0 instead of 11.3 cycles per 32 products in a prefill, and an A72 5.0 instead of 5.2 |
 | Four groups share their reductions when they are quantized | SmolLM2: 3.5 % with AVX-512, and none with AVX2 |
 | Other tile shapes, or inputs interleaved by token, in a C model of the kernel | None. All reached 75 % of the peak: 36 of its 132 operations apply scales |
 | Q6_K's center as an integer, which saves 2 or 3 of 16 operations but changes bits | -27 to +1 % with AVX-512, where LLVM spilled registers; 2 to 5 % with AVX2. Not kept |

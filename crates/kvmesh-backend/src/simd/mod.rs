@@ -10,6 +10,7 @@ macro_rules! unroll {
 }
 
 /// An unrolled loop over the 4 quads of each of `$runs`.
+#[cfg(target_arch = "x86_64")]
 macro_rules! unroll_quads {
     ($run:ident in $runs:expr, $quad:ident, $body:block) => {
         unroll!(offset < $runs.end - $runs.start, {
