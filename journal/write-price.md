@@ -5,7 +5,7 @@ Simulator with a 512 MB box's buffers. "p99" is p99 excess TTFT in seconds. Each
 ## Problem
 
 granite's library takes 1,000 to 1,030 MB, and copies could write 800 MB a day. The price of a copy was 0 until flash was full, so a box wrote whole templates in the order of their appearance, and then nothing.
-3.5 % of the prompts fetched a whole template, and the p99 was 6.9. The engine (3,100 of 5,400 s) and the packets did not bind. A day of edits ended likewise.
+3 % of the prompts fetched a whole template, and the p99 was 6.9. The engine (3,000 of 5,400 s) and the packets did not bind. A day of edits ended likewise.
 
 ## Roofline
 
@@ -22,7 +22,7 @@ The first block of a template on the house text stores 256 tokens for 80 of its 
 
 - **Price.** A box ranks all blocks by value, and finds the value at which their expected writes use up the remaining budget. A copy computes and signs every block, but omits those below the price.
   When the price falls, the box adds blocks, which needs no text. So a high forecast costs only engine time.
-- **Forecast.** A new template predicts 2.5 more, halving every 20 minutes. An edit predicts one to four more within a day: one if the budget covers two sets of copies.
+- **Forecast.** A new template predicts 3 more, halving every 13 minutes. An edit predicts one to four more within a day: one if the budget covers two sets of copies.
 - **Designated holders.** Boxes copy a template at the same time, and would all omit the same blocks. So while they can afford 60 % of the bytes, a hash designates a fifth of them for each template. The others count on those.
   Below 60 %, neighbors divide the templates [by elections and summaries](first-copies.md), and an elected copy is exempt from most of the price.
 - **False advertisements** of long templates would raise the price for all others. So the plan leaves out a template whose copy has failed, or whose member has spent its share.
@@ -39,8 +39,11 @@ The first block of a template on the house text stores 256 tokens for 80 of its 
 | (That, with a prior of 8 uses instead of 1, which flattens the values) | 1.83 | 2.49 | 12 % |
 | 900 MB | 1.34 | 2.11 | 10 % |
 | The same on seed 2 | 1.27 | 1.99 | 8 % |
+| **3 more, halving every 13 minutes** | 1.05 | 1.66 | 8 % |
+| The same on seed 2 | 1.08 | 1.51 | 6 % |
 
-Fetches of gaps raise the peak's traffic to 127 KB/s, from 44 with SmolLM2; it was 189 before. The distance to the roofline is mostly the reserve for templates that are yet to appear, about 95 MB.
+The last step lags less behind a falling rate of new templates. Its build also had other changes of the mesh. It leaves less for templates that appear later that day, which no workload with granite covers.
+The peak's traffic is 101 KB/s, and was 189. Restoring alone would give about 1.1, and the rest is mostly due to the reserve for new templates.
 The next step would be gaps of whole slices instead of blocks, by storing a shorter last block: the slowest prompts lack a full block and a short one, and many others nothing.
 
 ## A day of edits

@@ -16,8 +16,8 @@ use crate::environment::Environment;
 
 /// A new template predicts this many others, and half as many after each half-life: together, the
 /// recent rate of new templates for about an hour. An overestimate only postpones the cheapest blocks.
-const NOVELTY_FACTOR: f64 = 2.5;
-const NOVELTY_HALF_LIFE: Duration = Duration::from_secs(1200);
+const NOVELTY_FACTOR: f64 = 3.0;
+const NOVELTY_HALF_LIFE: Duration = Duration::from_secs(800);
 /// An edit predicts others within the period of the write budget, which void the same copies again.
 const EDIT_PERIOD: Duration = Duration::from_secs(86_400);
 /// The further edits that a box provides for if it cannot afford complete copies after each.
