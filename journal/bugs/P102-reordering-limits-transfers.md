@@ -17,3 +17,6 @@ Why the probe changed was not traced. The window of 21 packets does not cover th
 
 The last would leave ordered paths unchanged, but rarely applies, probably because a late packet is declared lost before it is acknowledged.
 All three together pass the test. They also change every other transfer: three windows no longer fit a link's queue, and real losses are repaired later. They need a measurement on the reference workloads first.
+
+**Tried on the workloads, and reverted** (the commit "Try a larger block window and later loss detection"). Both thresholds, and a window of up to 31 packets while the round trip is under 80 ms, gave estimates of 6.7 and 7.0 Mbps and passed the test.
+But the p99 TTFT of `peak` went from 6.48 and 6.57 s to 6.45 and 6.78 s (seeds 101 and 102), and the p95 of `stampede` from 9.8 to 10.4 s. Those are single runs, and may be noise. 802.11 delivers a link's frames in order, so the workloads count more.

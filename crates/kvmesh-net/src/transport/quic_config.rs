@@ -24,12 +24,6 @@ const BLOCK_WINDOW_BYTES: u64 = 21 * MTU as u64;
 /// A full window crosses an idle building in about 0.35 s. Beyond this, it only fills a slow link's queue.
 const MAX_FULL_WINDOW_ROUND_TRIP: Duration = Duration::from_millis(500);
 const MIN_WINDOW_SHARE: f64 = 0.2;
-/// Below this, no queue holds two full windows at 8 Mbps, and a larger window covers the jitter.
-const MAX_LARGE_WINDOW_ROUND_TRIP: Duration = Duration::from_millis(80);
-const MAX_WINDOW_SHARE: f64 = 1.5;
-/// A packet is lost once a whole window has overtaken it, or after this many round trips.
-const BLOCK_PACKET_THRESHOLD: u32 = 21;
-const BLOCK_TIME_THRESHOLD: f32 = 1.5;
 const MAX_STREAMS_PER_CONNECTION: u32 = 32;
 pub(super) const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
 /// The unread data that a server buffers for a client whose credential it has not checked, and for
@@ -103,8 +97,6 @@ pub(super) fn create_transport_config(
             // The buffer keeps the window full while lost packets await their retransmission.
             config
                 .send_window(192 << 10)
-                .packet_threshold(BLOCK_PACKET_THRESHOLD)
-                .time_threshold(BLOCK_TIME_THRESHOLD)
                 .ack_frequency_config(Some(ack_frequency))
                 .congestion_controller_factory(Arc::new(BlockWindow::FULL))
         }
@@ -137,9 +129,7 @@ impl Controller for BlockWindow {
 
     fn on_ack(&mut self, _: Instant, _: Instant, _: u64, _: bool, round_trip: &RttEstimator) {
         let ratio = MAX_FULL_WINDOW_ROUND_TRIP.div_duration_f64(round_trip.get());
-        let growth = MAX_LARGE_WINDOW_ROUND_TRIP.div_duration_f64(round_trip.get());
-        let share =
-            ratio.powi(2).clamp(MIN_WINDOW_SHARE, 1.0) * growth.clamp(1.0, MAX_WINDOW_SHARE);
+        let share = ratio.powi(2).clamp(MIN_WINDOW_SHARE, 1.0);
         self.window_bytes = (BLOCK_WINDOW_BYTES as f64 * share) as u64;
     }
 
