@@ -44,7 +44,7 @@ impl VerificationQueue {
     async fn read_queued_blocks(&self, store: &Arc<StoreState>) {
         let mut foreground_read_count = self.foreground_read_count.subscribe();
         let mut deferral_count = self.deferral_count.subscribe();
-        let mut read_time = Duration::ZERO;
+        let (mut read_time, mut is_postponed) = (Duration::ZERO, false);
         while !self.queue.lock().is_empty() {
             let idle = wait_until_idle(&mut foreground_read_count);
             let _ = timeout(FOREGROUND_READ_TIMEOUT, idle).await;
@@ -53,16 +53,22 @@ impl VerificationQueue {
                 let _ = deferral_count.wait_for(|count| *count == 0).await;
             }
             let start_time = Instant::now();
-            self.read_next_block(store).await;
+            self.read_next_block(store, &mut is_postponed).await;
             read_time += start_time.elapsed().min(MAX_COUNTED_READ_TIME);
         }
         self.queue.lock().shrink_to_fit();
     }
 
-    async fn read_next_block(&self, store: &Arc<StoreState>) -> Option<()> {
-        let (scope, key, _) = self.queue.lock().pop_front()?;
-        if scope == Scope::Private {
-            // The last shared blocks need not wait for the private ones.
+    /// `is_postponed` describes the block that was read last.
+    async fn read_next_block(
+        &self,
+        store: &Arc<StoreState>,
+        is_postponed: &mut bool,
+    ) -> Option<()> {
+        let (scope, key, postponement_count) = self.queue.lock().pop_front()?;
+        // The blocks with a deadline wait for neither the postponed nor the private ones.
+        let was_postponed = std::mem::replace(is_postponed, postponement_count > 0);
+        if scope == Scope::Private || (*is_postponed && !was_postponed) {
             self.announce_batch(store);
         }
         let entry = (store.get_readable_entry(&key)).filter(|entry| !entry.is_verified)?;

@@ -353,3 +353,24 @@ fn restarted_box_copies_the_stale_summary_of_a_verifying_neighbor_from_a_third_b
         });
     }
 }
+
+/// In the batch at 20 s, they would make all boxes send large snapshots at once (P171).
+#[test]
+fn blocks_from_just_before_a_power_cut_are_advertised_as_soon_as_they_are_verified() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(3), 24).await;
+        cluster.save_blocks(0, 0..800, None).await;
+        sleep_seconds(1200).await;
+        let new_keys = cluster.save_blocks(0, 800..900, None).await;
+        (0..3).for_each(|index| cluster.network.power_off_node(index));
+        cluster.start_nodes(0..3).await;
+        // The new blocks take 5 s.
+        cluster.network.get_disk(0).set_faults(DiskFaults {
+            latency: Duration::from_millis(50),
+            ..DiskFaults::default()
+        });
+        let has_new_keys = || (new_keys.iter()).all(|key| cluster.is_in_catalog(1, 0, key));
+        cluster.wait_until(12, has_new_keys).await;
+        assert!(cluster.are_catalogs_current(0..3));
+    });
+}
