@@ -72,3 +72,15 @@ Three other workloads were not used for tuning. The table gives their p99 excess
 | `long-templates` | Templates of 3,000 to 6,500 tokens, 250 MB | 24.0 | 156.6 |
 | `shifting-demand` | 500 templates that change their ranks, 150 MB | 8.5 | 51.7 |
 | `favorites` | Three favorites per box, 16 MB | 17.2 | 39.5 |
+
+## Results under faults
+
+These runs use the stand-in engine. The simulated ones are from 0.7.0 at `4a4ab92`, before its last three fixes. None had a wrong answer, lost a confirmed change or leaked private text.
+
+| Run | Result |
+| --- | --- |
+| `kvmesh-lab fuzz --seeds 120000..130000` | One late catalog, two late signatures, and one loss of private blocks, [which is fixed](bugs/L51-key-lost-in-its-renames.md) |
+| `kvmesh-lab fuzz --nodes 600 --seeds 8200..8240` | No violation |
+| The 19 saved cases of 600 boxes | Three show [known issues](../README.md#known-issues) |
+| `kvmesh-lab soak --nodes 40 --days 25` | On one day, one box's record files were 2 % above their bound |
+| 248 power losses of 20 [machines](../docs/testing.md#separate-machines) with 44 boxes, at 4 Mbps with 2 % loss, before the last changes of 0.6.0 | All saved blocks and 171 confirmed changes survived, and all 811 answers were right |
