@@ -37,8 +37,9 @@ A neighbor without a stale summary still waited for the verification. In `faults
 Seeds 1 and 101 had 3 to 40 `catalog_delay` violations, by build, all of old blocks and up to 4.7 s late. In fuzz seed 40172, both boxes had lost power 13 s after a save,
 so the receiver's file lacked the block, and the holder's card needed 33 s to reach it.
 
-A box that has had only partial summaries of a neighbor for 8 s now asks its other neighbors, one at a time, for their stale summary of it.
-It asks only those that have sent no partial summary themselves, so a power cut of the building causes almost no requests.
+A box that has had only partial summaries of a neighbor for 8 s now asks it which boxes hold its stale summary, and downloads that from one of them.
+It does not ask if it has one on flash and all its neighbors have restarted, so a power cut of the building causes almost no requests.
+A first version asked the box's own neighbors. That left one violation on seed 101, where a wiped box had only two neighbors for 18 s, and both had restarted.
 Test: `restarted_box_copies_the_stale_summary_of_a_verifying_neighbor_from_a_third_box`.
 
 This was first rejected, as an announcement of unverified blocks. But the restarted box announces nothing: the receiver gets the stale entries that its other neighbors hold anyway, and a damaged block is a miss.

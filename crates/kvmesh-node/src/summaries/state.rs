@@ -38,6 +38,11 @@ struct NeighborState {
 }
 
 impl NeighborState {
+    /// Whether the neighbor has given no sign of a restart.
+    fn has_kept_running(&self) -> bool {
+        self.had_complete_summary && !self.had_partial_summary
+    }
+
     /// Returns the update once `request` completes it.
     fn assemble_update(&mut self, request: &Request) -> Option<SummaryUpdate> {
         if request.id.is_later_than(self.arriving_id) {
@@ -124,10 +129,18 @@ impl SyncState {
             .is_some_and(|neighbor| neighbor.had_partial_summary && !neighbor.had_complete_summary)
     }
 
-    /// Whether `id` has given no sign of a restart, which would have cost it its recent stale summaries.
-    pub fn has_kept_running(&self, id: &NodeId) -> bool {
-        (self.neighbors.get(id))
-            .is_some_and(|neighbor| neighbor.had_complete_summary && !neighbor.had_partial_summary)
+    /// The same, unless the whole building has probably restarted, so that no box has a later one.
+    pub fn needs_stale_summary(&self, id: &NodeId) -> bool {
+        self.lacks_complete_summary(id)
+            && (self.get_stale_version(id).is_none()
+                || self.neighbors.values().any(NeighborState::has_kept_running))
+    }
+
+    /// The neighbors that have this box's last summary from before its restart.
+    pub fn iter_stale_holders(&self) -> impl Iterator<Item = NodeId> {
+        (self.neighbors.iter())
+            .filter(|(_, neighbor)| neighbor.has_kept_running() && neighbor.stale_version.is_some())
+            .map(|(id, _)| *id)
     }
 
     /// Returns whether the set of keys changed.

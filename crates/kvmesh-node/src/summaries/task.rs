@@ -399,8 +399,7 @@ impl SyncTask {
             let token = CancellationToken::new();
             schedule.stale_cancellation = Some(token.clone().drop_guard());
             let transport = self.mesh.transport().clone();
-            let copy =
-                copy_stale_summary(id, self.state.clone(), self.neighbors.clone(), transport);
+            let copy = copy_stale_summary(id, self.state.clone(), transport);
             (self.platform).spawn(token.run_until_cancelled_owned(copy).map(drop));
         }
     }
@@ -411,11 +410,8 @@ impl SyncTask {
             return;
         };
         if let Some(request) = StaleRequest::decode(&datagram.payload) {
-            if self.neighbors.confirm_neighbor(&id) {
-                let response = request.create_response(&self.state.lock());
-                responder.respond(&response);
-            }
-            return;
+            let response = request.create_response(&self.state.lock());
+            return responder.respond(&response);
         }
         let request = decode::<Request>(&datagram.payload);
         let Some(request) = request.filter(|_| self.neighbors.confirm_neighbor(&id)) else {

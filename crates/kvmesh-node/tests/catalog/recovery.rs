@@ -374,3 +374,30 @@ fn blocks_from_just_before_a_power_cut_are_advertised_as_soon_as_they_are_verifi
         assert!(cluster.are_catalogs_current(0..3));
     });
 }
+
+#[test]
+fn box_copies_a_stale_summary_from_a_box_that_is_not_its_neighbor() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(20), 3).await;
+        let is_in_triangle = |receiver: usize, holder: usize| {
+            let neighbors = cluster.list_neighbors(receiver);
+            (cluster.list_neighbors(holder).iter()).any(|index| neighbors.contains(index))
+        };
+        let (receiver, holder) = (1..20)
+            .flat_map(|index| std::iter::repeat(index).zip(cluster.list_neighbors(index)))
+            .find(|(receiver, holder)| !is_in_triangle(*receiver, *holder))
+            .unwrap();
+        let keys = cluster.save_blocks(holder, 0..1000, None).await;
+        sleep_seconds(PROMISED_DELAY_S).await;
+        cluster.network.get_disk(holder).set_faults(DiskFaults {
+            latency: Duration::from_millis(50),
+            ..DiskFaults::default()
+        });
+        cluster.network.power_off_node(receiver);
+        let disk = cluster.network.get_disk(receiver);
+        disk.delete_files("state/catalog");
+        cluster.start_nodes([holder, receiver]).await;
+        let has_all_keys = || (keys.iter()).all(|key| cluster.is_in_catalog(receiver, holder, key));
+        cluster.wait_until(PROMISED_DELAY_S, has_all_keys).await;
+    });
+}
