@@ -1,6 +1,6 @@
 # P115: 600 simultaneous quorum reads fill the channel
 
-**Open.** It came with the [quorum read](../quorum-reads.md). The template check passed this test within its limit of 30 s.
+**Partly fixed.** It came with the [quorum read](../quorum-reads.md). The template check passed this test within its limit of 30 s.
 
 **How it shows.** 600 simulated boxes start in one instant, most of them without the last edit, and each gets a request at once. No request gets a replaced text, but the median waits 60 s.
 With 1.25 requests a second and starts over 30 s, the median does not wait.
@@ -20,11 +20,25 @@ With 1.25 requests a second and starts over 30 s, the median does not wait.
 
 The backoff ends the overload, and is the likely fix. It was not kept, because `boxes_that_start_behind_a_late_uplink_wait_for_it` failed with it, and it still misses 30 s.
 
-**Later changes,** with which the test has not been run:
+**Later changes,** with which the median still waited 60 s:
 
 - Retries are no longer paced, which delayed ordinary reads [under 802.11s](../boot-path-discovery.md). They are 2 to 4 s apart after a power cut, and the first follows the delay that is measured while it waits.
 - A read downloads a missed entry from one member instead of all.
 - A text's download that a request expedites replaces a query that is waiting for a permit of low priority, and repeats a withheld query sooner. With 200 boxes on one channel, the first took the longest wait from 10.9 s to between 2.2 and 4.9 s.
   With 30 boxes, the second took it from between 1.1 and 1.3 s to 0.5 s.
+
+**The collapse.** A log of every frame showed 4,600 `List` packets a second for the whole minute. The fallback polled eight neighbors every 4 s, although none could have been current for a minute. It now waits until one could be.
+While the relays are congested after a power cut, a box also has a budget for its requests to distant members. One run each, all with the first change:
+
+| Burst; requests per second | Wait: median / max (s) | Packets |
+| --- | --- | --- |
+| No limit | 60 / 60 | 235,000, from 328,000 |
+| 15; 2 | 32 / 44 | 140,000 |
+| 15; 1 (kept) | 26 / 40 | 117,000 |
+| 30; 0.5 | 35 / 57 | 122,000 |
+| 7; 1, also without congestion | 22 / 37 | 106,000 |
+| 3; 0.7 and one for each response, also without congestion | 19 / 35 | 104,000 |
+
+None meets the test's 30 s, and a small burst would slow every read. On `staggered_power_cut` under `hwmp`, TTFT p50 / p90 went from 0.47 / 5.8 s to 0.32 / 6.5 s, in one run each with other changes between them.
 
 **Test.** `known_issue_requests_to_all_boxes_of_a_building_after_a_power_cut_get_the_new_text`.

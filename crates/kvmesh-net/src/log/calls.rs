@@ -1,7 +1,11 @@
 //! Sends requests of [`Service::Log`], with the retries and the priority that suit them.
 
+use std::future::ready;
+use std::ops::ControlFlow;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::sync::Request;
@@ -13,6 +17,8 @@ use crate::transport::{CallProgress, Priority, RetryStep, Service};
 
 /// How long the response to the first attempt of an urgent call is accepted.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(24);
+/// Between the first two attempts while hundreds of boxes may be reading, and half of the later intervals.
+const POWER_CUT_READ_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct CallPolicy {
@@ -28,8 +34,6 @@ impl CallPolicy {
     pub const READ: Self = Self::new(Priority::Immediate, 5, 1000, 1000);
     /// The same for a member that is replaced if it is silent. A path of 14 hops loses four round trips in ten.
     pub const PROBE: Self = Self::new(Priority::Immediate, 12, 350, 350);
-    /// The same while hundreds of boxes may be reading. Most of them get no response that shows the delay.
-    const POWER_CUT_READ: Self = Self::new(Priority::Immediate, 5, 2000, 4000);
     /// The same for a read that no request waits for.
     pub const BACKGROUND_READ: Self = Self::new(Priority::Deadline, 4, 1000, 2000);
     /// Its further requests. The peer has just responded, so its silence is loss.
@@ -89,13 +93,9 @@ impl Log {
     ) -> Option<T> {
         let transport = self.transport();
         let payload = encode(request);
-        let get_policy = || match policy == CallPolicy::READ && transport.follows_power_cut() {
-            true => CallPolicy::POWER_CUT_READ,
-            false => policy,
-        };
         let call_with_retries = async || {
             let permit = transport.acquire_permit(Some(&peer), policy.priority).await;
-            let choose_step = |progress| get_policy().choose_step(progress);
+            let choose_step = |progress| policy.choose_step(progress);
             let call =
                 transport.call_with_retries(peer, Service::Log, &payload, permit, choose_step);
             Some(call.await?.payload)
@@ -103,27 +103,51 @@ impl Log {
         if !policy.is_urgent() {
             return decode(&call_with_retries().await?).ok();
         }
-        // Only the first attempt does not yield to congestion.
-        // After a power cut, the retries of hundreds of boxes would otherwise sustain the overload.
-        let first_attempt = transport.call(peer, Service::Log, &payload, 1, RESPONSE_TIMEOUT);
-        let retries = async {
-            // The responses of other members show the delay only during this wait.
-            let start_time = Instant::now();
-            loop {
-                let interval = (get_policy().min_interval).max(transport.get_loss_timeout(&peer));
-                if start_time.elapsed() >= interval {
-                    break;
-                }
-                sleep_until(start_time + interval).await;
+        // A box learns of a power cut from its first handshakes, which may follow this call.
+        let is_paced = || policy == CallPolicy::READ && transport.follows_power_cut();
+        let wait_for_permit = async || {
+            if is_paced() && !is_nearby(&self.directory().list_nearby_peers(), &peer) {
+                (self.inner.merges.read_pacer.wait_for_permit(transport)).await;
             }
-            call_with_retries().await
         };
-        let response = tokio::select! {
-            biased;
-            Ok(response) = first_attempt => response,
-            response = retries => response?,
-        };
-        decode(&response).ok()
+        wait_for_permit().await;
+        let mut attempts = FuturesUnordered::new();
+        for attempt_number in 1..=policy.attempt_count {
+            attempts.push(transport.call(peer, Service::Log, &payload, 1, RESPONSE_TIMEOUT));
+            let wait_for_retry = async {
+                // The responses of other members show the delay only during this wait.
+                let start_time = Instant::now();
+                loop {
+                    let interval = match is_paced() {
+                        true => POWER_CUT_READ_INTERVAL * attempt_number.min(2),
+                        false => policy.min_interval,
+                    };
+                    let interval = interval.max(transport.get_loss_timeout(&peer));
+                    if start_time.elapsed() >= interval {
+                        break;
+                    }
+                    sleep_until(start_time + interval).await;
+                }
+                // Only the first attempt does not yield to congestion.
+                if !is_paced() {
+                    return ControlFlow::Break(call_with_retries().await);
+                }
+                if attempt_number < policy.attempt_count {
+                    wait_for_permit().await;
+                }
+                ControlFlow::Continue(())
+            };
+            let mut responses = (&mut attempts).filter_map(|result| ready(result.ok()));
+            let outcome = tokio::select! {
+                biased;
+                Some(response) = responses.next() => ControlFlow::Break(Some(response)),
+                outcome = wait_for_retry => outcome,
+            };
+            if let ControlFlow::Break(response) = outcome {
+                return decode(&response?).ok();
+            }
+        }
+        None
     }
 }
 

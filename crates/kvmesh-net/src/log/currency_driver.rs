@@ -202,10 +202,14 @@ impl CurrencyDriver {
     async fn merge_with_current_peers(&self) {
         let merge_until_current = async |peer| loop {
             let state = self.log.merge_with(peer).await;
-            if state.is_some_and(|state| state.current_duration >= Some(MIN_CURRENT_DURATION)) {
+            // After a power cut, polling all neighbors would double the packets of the reads.
+            let delay = state.map_or(FALLBACK_RETRY_DELAY, |state| {
+                MIN_CURRENT_DURATION.saturating_sub(state.current_duration.unwrap_or_default())
+            });
+            if delay.is_zero() {
                 return;
             }
-            sleep(FALLBACK_RETRY_DELAY).await;
+            sleep(delay.max(FALLBACK_RETRY_DELAY)).await;
         };
         let candidates = self.log.list_likely_peers(FALLBACK_CANDIDATE_COUNT, &[]);
         let merges = FuturesUnordered::from_iter(candidates.into_iter().map(merge_until_current));

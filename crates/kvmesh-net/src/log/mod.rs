@@ -13,6 +13,7 @@ mod persistence;
 mod pull;
 mod push;
 mod quorum;
+mod read_pacer;
 mod replica;
 mod segments;
 mod server;

@@ -12,6 +12,7 @@ use kvmesh_platform::rate_limiter::RateLimiter;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use super::read_pacer::ReadPacer;
 use super::segments::Segments;
 
 /// What a start has read from flash.
@@ -38,6 +39,7 @@ pub(super) struct SharedMerges {
     /// The number of the last finished merge with each peer, and its result.
     pub results: Mutex<BTreeMap<NodeId, (u64, Option<PeerState>)>>,
     pub started_count: AtomicU64,
+    pub read_pacer: ReadPacer,
 }
 
 /// The pushes that await their acknowledgement.
