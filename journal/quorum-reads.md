@@ -89,4 +89,7 @@ The slow requests after a restart had the cause `template`, and not `sync`. The 
 | A box's Wi-Fi fails | 124 | 1.80 / 1.81 / 2.11 | 1.2 / 24.8 / 34.8 |
 | The next 45 s of that outage | 55 | 1.80 / 1.81 / 1.82 | 0.4 / 2.0 / 2.3 |
 
+That cause means computing the template, not the read: 60 tokens at 43 a second. Probably the kill had discarded a copy that was staged in memory.
+On cores of their own, the second table's restart had a maximum of 0.46 s (24 requests), and its failing Wi-Fi one of 1.81 s (198 requests).
+
 **Cost.** Every request of a long outage waits 1.8 s, where 0.7.0 mostly answered at once after the first minute. A box cannot know that its network is back without asking.

@@ -15,6 +15,13 @@ In most runs the backlog is gone 35 to 55 s after the power returns. In the othe
 
 **Wrong guess.** That boxes took the backlog for a partition, and asked all members. That only follows in the worst runs.
 
-**Open.** The channel is nearly full from 15 to 40 s after the power returns, and may stay full if a fifth of the boxes stay off.
+**Open.** The channel is nearly full from 15 to 40 s after the power returns. With a fifth of the boxes off, the mean of the two minutes is 70 floods a second, but requests no longer wait after the first minute.
+One run each, with SmolLM2's profile; none had a violation:
 
-**Tests.** `staggered_boots_with_dead_boxes_cause_few_path_discoveries` has 200 boxes. `staggered_power_cut.workload.jsonl` has three dead boxes, and was not run again; the open case needs one with 120.
+| Workload under `hwmp` | TTFT p50 / p90 / max in the first two minutes (s) |
+| --- | --- |
+| `power-cut`, seed 101 | 0.61 / 2.7 / 14 |
+| `staggered_power_cut`, whose prompts all select a published template, with 3 boxes off | 0.47 / 5.8 / 18 |
+| The same with 120 off | 0.39 / 4.7 / 23 |
+
+**Tests.** `staggered_boots_with_dead_boxes_cause_few_path_discoveries` has 200 boxes. `staggered_power_cut.workload.jsonl` checks only violations, and so passes.
