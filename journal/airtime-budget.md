@@ -70,3 +70,39 @@ Cells are the maximum, and for `peak` the worst five minutes of the domain. "Sta
 | Bursts at once | 226 | Not run | 235; 5.0 |
 
 The p99 TTFT of `peak` was 6.58 s before and 6.48 s after, and its domain at the peak 1.8 and 1.2 %. Elected copies still wait for no budget.
+
+### Edits, stampedes and cold starts
+
+With 48 MB, these still exceeded the limit, almost only by traffic that waits for no budget. Each advertisement causes about 55 elected copies, each with a text and a report. Maxima of seed 101:
+
+| Variant | `cold-start` | `house-update` | `stampede` |
+| --- | --- | --- | --- |
+| 200 packets/s | 269 and 253, on two builds | 266 | 243 and 269, by whether a flood overtakes the tree |
+| 180 packets/s | 250 | 264 | 237 |
+| 180, and a cap of 85 % on unpaced packets | 250 | Not run | Not run |
+| 200, and batches of 24 instead of 32 packets per box and window | 224 | 266 | Not run |
+| 180, 24, and elected copies wait above a debt of 0.8 deltas (not kept) | 208 | Not run | Not run |
+| 180, 24, and a rendezvous call is charged twice (kept) | COLD | HOUSE | STAMP |
+
+After an edit, rendezvous calls take 53 packets/s. Their responses were charged to a few servers, whose charges are capped, so the other boxes spent that share again on deltas.
+The lower rate costs `default-cache` nothing, because staged files cut its deltas to a third: its copies end about 6,000 s before the peak.
+
+## Under faults
+
+`faults-default-cache` misses the 2 % at the peak: 3.8 % on seed 101 and 5.0 % on seed 103, and 3.4 % on seed 101 with staged files and 180 packets/s. The median box has 2.1 to 2.9 %. Seed 103's busiest domain, in percent:
+
+| Traffic | On the 40 boxes' links of 0.5 Mbps | On the others |
+| --- | --- | --- |
+| Comparisons, batches and rendezvous, as without faults | 0.24 | 0.74 |
+| Texts, for new templates and wiped boxes | 0.77 | 0.36 |
+| Summaries, mostly for restarted and damaged boxes | 0.25 | 0.71 |
+| Records: 20 new fingerprints, and missed advertisements | 0.08 | 0.82 |
+| Probes of wiped and changed boxes | 0.00 | 0.45 |
+| Quorum reads, and the rest | 0.09 | 0.49 |
+
+The first two rows alone exceed 2 %, and slowing the texts would delay the repairs that the p99 needs. I estimate that a third of the other rows is avoidable, which would leave 4 %. None of this was built:
+
+- A restarted box gets 24 snapshots, although its file would do as the base of deltas.
+- The first part of a snapshot is sent to a dead neighbor up to 20 times.
+- A wiped box searches in full unless eight former neighbors have contacted it.
+- Sending keys instead of bits would shrink a delta by only a third, by calculation.

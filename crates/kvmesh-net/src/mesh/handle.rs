@@ -160,7 +160,7 @@ impl Mesh {
         self.inner.broadcaster.get_upstream_peer()
     }
 
-    /// Whether the last five minutes' batches took under a quarter of their budget.
+    /// Whether the last five minutes' batches took under a third of their budget.
     pub fn are_advertisements_rare(&self) -> bool {
         self.inner.broadcaster.are_advertisements_rare()
     }

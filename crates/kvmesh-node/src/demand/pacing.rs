@@ -20,7 +20,7 @@ use crate::environment::Environment;
 const AIRTIME_SHARE: f64 = 0.08;
 /// 250 packets/s among 600 boxes count as flooding. The rest is a margin for the debts that boxes run
 /// up. The boxes of a larger mesh each get as much as one of 600.
-const MESH_PACKETS_PER_S: f64 = 200.0;
+const MESH_PACKETS_PER_S: f64 = 180.0;
 pub const MAX_SHARING_MEMBER_COUNT: usize = 600;
 /// The airtime of a frame's headers and channel access, in bytes at the path's goodput.
 const FRAME_OVERHEAD_BYTES: f64 = 200.0;
@@ -177,17 +177,18 @@ impl Pacer {
     }
 
     /// The sent and the received ones. Deltas and texts are charged with their responses, by the box
-    /// that causes them.
+    /// that causes them. A rendezvous call counts twice, because a busy server's charges are capped.
     fn count_unpaced_packets(&self) -> [u64; 2] {
         self.env.mesh.as_ref().map_or([0; 2], |mesh| {
             let total = mesh.transport().get_traffic().control;
             let services = mesh.transport().get_service_traffic();
-            let [summaries, texts] =
-                [Service::Summaries, Service::Texts].map(|id| services.get_packet_counts(id));
-            [
-                (total.sent_packets).saturating_sub(summaries[0] + texts[0]),
-                (total.received_packets).saturating_sub(summaries[1] + texts[1]),
-            ]
+            let [summaries, texts, rendezvous] =
+                [Service::Summaries, Service::Texts, Service::Rendezvous]
+                    .map(|id| services.get_packet_counts(id));
+            let totals = [total.sent_packets, total.received_packets];
+            [0, 1].map(|index| {
+                (totals[index] + rendezvous[index]).saturating_sub(summaries[index] + texts[index])
+            })
         })
     }
 

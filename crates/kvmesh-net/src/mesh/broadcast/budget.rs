@@ -9,11 +9,11 @@ use super::batch::WINDOW_SIZE;
 
 pub const BUDGET_WINDOW: Duration = Duration::from_secs(300);
 /// Per box and window. A very large record may exceed it. Path MTU probes, losses and
-/// submissions add about a quarter.
-const MAX_PACKET_COUNT: usize = 32;
+/// submissions add about a quarter, and with small caches the elected copies three times as much.
+const MAX_PACKET_COUNT: usize = 24;
 /// One trending text and a tree construction can take a whole window, and the next stampede
 /// must not wait for that.
-const MAX_URGENT_PACKET_COUNT: usize = 2 * MAX_PACKET_COUNT;
+const MAX_URGENT_PACKET_COUNT: usize = 64;
 /// Paced batches get this many packets per window, however many the others take.
 const MIN_PACED_PACKET_COUNT: usize = 5;
 
@@ -71,7 +71,7 @@ impl PacketBudget {
     }
 
     pub fn allows_lazy_records(&self) -> bool {
-        self.paced_costs.sum_window() + self.unpaced_costs.sum_window() < MAX_PACKET_COUNT / 4
+        self.paced_costs.sum_window() + self.unpaced_costs.sum_window() < MAX_PACKET_COUNT / 3
     }
 
     pub fn allows_urgent_batch(&self) -> bool {
