@@ -69,7 +69,7 @@ Cells are the maximum, and for `peak` the worst five minutes of the domain. "Sta
 | Half of a delta in advance | 225 | 230; 4.6 | Not run |
 | Bursts at once | 226 | Not run | 235; 5.0 |
 
-The p99 TTFT of `peak` was 6.58 s before and 6.48 s after, and its domain at the peak 1.8 and 1.2 %. Elected copies still wait for no budget.
+The p99 TTFT of `peak` was 6.58 s before and 6.48 s after, and its domain at the peak 1.8 and 1.2 %.
 
 ### Edits, stampedes and cold starts
 
@@ -81,10 +81,12 @@ With 48 MB, these still exceeded the limit, almost only by traffic that waits fo
 | 180 packets/s | 250 | 264 | 237 |
 | 180, and a cap of 85 % on unpaced packets | 250 | Not run | Not run |
 | 200, and batches of 24 instead of 32 packets per box and window | 224 | 266 | Not run |
-| 180, 24, and elected copies wait above a debt of 0.8 deltas (not kept) | 208 | Not run | Not run |
-| 180, 24, and a rendezvous call is charged twice (kept) | COLD | HOUSE | STAMP |
+| 180, 24, and elected copies wait above a debt of 0.8 deltas | 208 | Not run | Not run |
+| 180, 24, and a rendezvous call is charged twice | 241 | 271 | Not run |
+| All four (kept) | Not run | 239 | Not run |
 
-After an edit, rendezvous calls take 53 packets/s. Their responses were charged to a few servers, whose charges are capped, so the other boxes spent that share again on deltas.
+After an edit, rendezvous calls take 53 packets/s. Their responses were charged to a few servers, whose charges are capped, so I expected charging the callers to suffice. It gained nothing by itself,
+because the elected copies that cause those calls ignored any debt. The p99 TTFT of `house-update` was 8.5 to 9.0 s before, and 9.5 s with all four.
 The lower rate costs `default-cache` nothing, because staged files cut its deltas to a third: its copies end about 6,000 s before the peak.
 
 ## Under faults

@@ -45,6 +45,8 @@ const COPY_OVERHEAD_TOKENS: f64 = 256.0;
 const STAGE_FACTOR: f64 = 1.5;
 /// In delta intervals. A copy that waits for its delta keeps no neighbor from making it too.
 const SCARCE_CREDIT_INTERVALS: f64 = 0.3;
+/// An edit elects each box for about ten copies at once, and each has reports.
+const ELECTED_CREDIT_INTERVALS: f64 = 0.8;
 /// About one text. All boxes spend their credit at once when a quiet mesh gets new templates.
 const CREDIT_INTERVALS: f64 = 0.1;
 /// In delta intervals: the mean time until an elected neighbor's copy appears in its summary.
@@ -80,22 +82,29 @@ struct PlannedCopy {
     omitted_blocks: Vec<KeyHash>,
 }
 
+/// The state of the airtime budget at `time`.
+struct Debt {
+    time: Instant,
+    duration: Duration,
+    delta_interval: Duration,
+}
+
 struct Candidate {
     due_time: Instant,
     priority: f64,
     /// The copy goes first.
     is_elected: bool,
-    /// Whether it waits for the airtime budget.
-    is_paced: bool,
+    /// The debt up to which it may start, in delta intervals. `None` if it waits for no budget.
+    credit_intervals: Option<f64>,
 }
 
 impl Candidate {
-    fn get_start_time(&self, credit_time: Instant) -> Instant {
-        if self.is_paced {
-            self.due_time.max(credit_time)
-        } else {
-            self.due_time
-        }
+    fn get_start_time(&self, debt: &Debt) -> Instant {
+        self.credit_intervals.map_or(self.due_time, |intervals| {
+            let delay = (debt.duration).saturating_sub(debt.delta_interval.mul_f64(intervals));
+            // A rounding error must not start a timer again and again.
+            (self.due_time).max(debt.time + Duration::from_millis(delay.as_millis() as u64))
+        })
     }
 }
 
@@ -226,19 +235,12 @@ impl Replicator {
         delay
     }
 
-    /// When this box can afford a paced copy.
-    fn compute_credit_time(&self) -> Instant {
-        let credit =
-            self.pacer
-                .get_delta_interval()
-                .mul_f64(if self.advertisements.is_flash_scarce() {
-                    SCARCE_CREDIT_INTERVALS
-                } else {
-                    CREDIT_INTERVALS
-                });
-        // A rounding error must not start a timer again and again.
-        let delay_ms = self.pacer.get_debt().saturating_sub(credit).as_millis();
-        Instant::now() + Duration::from_millis(delay_ms as u64)
+    fn measure_debt(&self) -> Debt {
+        Debt {
+            time: Instant::now(),
+            duration: self.pacer.get_debt(),
+            delta_interval: self.pacer.get_delta_interval(),
+        }
     }
 
     pub async fn run_planner(self: Arc<Self>) {
@@ -282,15 +284,15 @@ impl Replicator {
                     .map(|(_, template)| template)
                     .collect(),
             );
-            let credit_time = self.compute_credit_time();
-            if let Some(version) = planner.take_best_candidate(credit_time) {
+            let debt = self.measure_debt();
+            if let Some(version) = planner.take_best_candidate(&debt) {
                 planner.copy_template(version).await;
                 tokio::task::yield_now().await;
             } else {
                 let due_times = planner
                     .candidates
                     .values()
-                    .map(|candidate| candidate.get_start_time(credit_time));
+                    .map(|candidate| candidate.get_start_time(&debt));
                 let deadline = due_times.fold(planner.review_time, Instant::min);
                 tokio::select! {
                     biased;
@@ -562,20 +564,24 @@ impl Planner {
                 due_time: previous.map_or_else(draw_due_time, |previous| previous.due_time),
                 priority,
                 is_elected,
-                is_paced: match mode {
-                    CopyMode::Complete => !has_text(),
-                    CopyMode::Divided => !is_elected,
-                    CopyMode::CatchingUp => false,
+                credit_intervals: match mode {
+                    CopyMode::Divided if is_elected => Some(ELECTED_CREDIT_INTERVALS),
+                    CopyMode::Divided if replicator.advertisements.is_flash_scarce() => {
+                        Some(SCARCE_CREDIT_INTERVALS)
+                    }
+                    CopyMode::Complete if has_text() => None,
+                    CopyMode::Complete | CopyMode::Divided => Some(CREDIT_INTERVALS),
+                    CopyMode::CatchingUp => None,
                 },
             };
             self.candidates.insert(template.version, candidate);
         }
     }
 
-    fn take_best_candidate(&mut self, credit_time: Instant) -> Option<TemplateVersion> {
+    fn take_best_candidate(&mut self, debt: &Debt) -> Option<TemplateVersion> {
         let now = Instant::now();
         let (&version, _) = (self.candidates.iter())
-            .filter(|(_, candidate)| candidate.get_start_time(credit_time) <= now)
+            .filter(|(_, candidate)| candidate.get_start_time(debt) <= now)
             .max_by(|(_, left), (_, right)| {
                 (left.is_elected.cmp(&right.is_elected))
                     .then(left.priority.total_cmp(&right.priority))
