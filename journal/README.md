@@ -58,6 +58,7 @@ Each file records one design decision: the problem, every option with its number
 - [Revocations: old disks and dead links](revocation.md)
 - [The cost of closing an invitation](invitation-closure.md)
 - [The roster in the log](roster.md)
+- [The size of the control plane](control-plane-size.md)
 - [The operator's commands and the building view](operator-tools.md)
 
 ## Network

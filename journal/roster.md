@@ -26,3 +26,17 @@ A closure of 0.4.0 to 0.7.0 is imported like a template, with its record as the 
 If 0.6.0 or earlier signed one of several closures, the first command reads the quorum and two member lists, and signs the closures again without the boxes that are neither listed nor revoked.
 That happens once, so a later command through a box that lacks members expels nobody. It is skipped while at least half of the boxes are unlisted.
 An honest box that all three lists lack at that moment needs a new invitation.
+
+## Cost
+
+Packets from the command until 120 s after its confirmation, in `scale::closure`, one run each. The earlier figures are from [other builds](invitation-closure.md), so they show only the trend.
+
+| Mesh | Rebuilt from the member list | Inline |
+| --- | --- | --- |
+| 100 boxes with neighbors | 972 | 1,063 |
+| 600 boxes with neighbors | 10,367, for two records | 16,624 |
+| 600 boxes right after their joins | 16,938, the same | 20,004 |
+| 1,000 boxes right after their joins | 32,778, the same | 56,960 |
+
+That is paid once per invitation. Each later join downloads half as much of the roster, unless the building's closure is imported: then it gets both the entry and its record.
+I expected the move to delete code. It deleted 110 lines of the records, and added about 400 for the entry, the import, the listing and the two fixes.

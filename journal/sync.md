@@ -123,5 +123,5 @@ Splitting `Mesh`, which had methods in 24 files and now has them in 6, and openi
 ## Not done
 
 - The log and the records still have a table of retry policies each, and separate `Push` and `List` requests. The log's carry blob notices and the voter's state.
-- The tree, the ring's rate, the pacing of first contacts and the circuit breaker still begin at 200 boxes.
+- The tree, the ring's rate, the pacing of first contacts and the circuit breaker still [begin at 200 boxes](control-plane-size.md).
 - The roster has since [moved into the log](roster.md).

@@ -17,7 +17,27 @@ Among 600 boxes, a revocation reached sides of 2 to 300 boxes within 33 s in all
 
 A limit remains if the change connects only two isolated boxes of 600. Neither is told, so to meet within a minute each must ask five members a second without end. Fifty isolated boxes would then exceed the building's 250 packets/s.
 
-## Open: first joins
+## Open: five round trips
+
+**Cause.** A joining box needs an identification, a handshake, a comparison, a listing and a download. Over six hops that each lose 24 %, one round trip in 27 succeeds.
+
+**Tried.** The response to its handshake carries the revocations, or from about four on their IDs. That leaves two round trips.
+It is not merged: together with [fewer size thresholds](../control-plane-size.md), it failed `staggered_boots_with_dead_boxes_cause_few_path_discoveries` in two of four builds, by one late catalog, which was not traced.
+
+The worst delay in seconds of six joining boxes among 100, as the range over seeds 1 to 6. The cases are variants of the known issue's.
+
+| Version | 0.5 Mbps, no power cut | 5 Mbps, power cut |
+| --- | --- | --- |
+| As merged | 23 to 56 | 11 to 18 |
+| Revocations in the handshake | 9 to 48 | 10 to 18 |
+| Also four copies a second, until a response | 9 to 16 | 6 to 11 |
+| Also copies for three of every six attempts, without the search's requests | 20 to 33 | 7 to 12 |
+
+The third row sends no single attempt after the second. A version close to it failed the test in which copies never arrive.
+The fourth changes the timing of every formation. `box_without_the_dictionary_gets_the_whole_batch` then took 3 to 3.5 s of its 3 s, and at most 2.5 s on seven other seeds.
+On a path that delivers one packet in forty, with the second row, p50 and p90 of 100 joins fell from 29 and 43 s to 23 and 35 s, and the worst from 54 to 52 s.
+
+## Open: first joins into a congestion collapse
 
 **How it shows.** Among 100 boxes with links of 0.5 Mbps and 24 % loss, six boxes first join just before a power cut. In all ten seeds some are late, by up to 188 s after the restart; 0.6.0 takes up to 185 s.
 The saved case `join-path-loses-95-percent` took 60 to 100 s on three builds.
@@ -33,6 +53,21 @@ A response that names members near the joining box would not help, because no re
 If 300 of 600 boxes first join at once on ordinary links, the last gets a revocation after 120 s too.
 In seed 8103 of 600 boxes, 58 first join at once while the join address's links lose 10 %, and one takes 61.2 s. An earlier build took 48.2 s; the difference was not traced.
 
-Pulling revocations before closures and members [did not help](../sync.md) either: the saved case takes 193 s. Its late boxes probably still get no response, which was not traced again.
+A trace of every message showed that the joining boxes are not the cause. After the power cut, the whole mesh stays collapsed until its links recover, 180 s later, and no joining box gets even an identification in most runs.
+It sends 400 to 700 messages a second: more than half are summaries, mostly to neighbors beyond the nearest eight, and up to 90 are pings of neighbors that timed out.
+The median box estimates a delay of only 170 to 380 ms, because the full relays drop the requests that would show more.
+
+So I limited each box's requests once a response was late. All rows have the handshake's revocations and persistent copies.
+
+| Limit | Revocation, seeds 1, 4 and 7 (s) | Worst catalog of three saved large cases (s) |
+| --- | --- | --- |
+| None | 190 to 192 | 22, 62, 28 |
+| After 25 s of responses later than 1.5 s: one request in 4 s, and 1.5 per response | 94 to 115 | Not run |
+| At the first response later than 0.8 s: the same | 48 to 62 | **82, 119, 70** |
+| The same for all services but summaries, with a memory of 20 s instead of 60 s and no credit for responses | 129 to 186 | Not run |
+| At the first response later than 1.5 s, without that credit | 57 to 63; without the copies 63 to 127 | Not run |
+
+Only slower summaries end the collapse, and they break the catalogs' 30 s in meshes that do not collapse. The joining box serves nobody meanwhile, so no limit was kept.
+A limit that tells a collapse from a busy channel within ten seconds would be needed. The relays' drops show it, but a box does not see its radio's queue.
 
 **Test.** `test_known_issue[S28]`.
