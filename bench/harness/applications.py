@@ -17,6 +17,7 @@ from bench.harness.lab_mesh import read_url, run_process, wait_until
 INTEGRATIONS = ["ollama", "llama_cpp"]
 ANSWER_TIMEOUT_S = 900
 HOME_ASSISTANT_URL = "http://127.0.0.1:8123"
+CLIENT_ID = f"{HOME_ASSISTANT_URL}/"
 HOME_ASSISTANT_CONFIGURATION = "config:\nconversation:\nassist_satellite:\ndemo:\ntodo:\nsynthetic_home:\n"
 PAGE_LOAD_TIME_S = 10
 OPEN_WEBUI_PORT = 8080
@@ -54,17 +55,20 @@ def run_application(command: list[str], directory: Path, url: str, **environment
 @dataclass
 class HomeAssistant:
     client: httpx.Client
+    refresh_token: str = ""
+
+    def request_token(self, **grant: str) -> None:
+        tokens = self.client.post("/auth/token", data={**grant, "client_id": CLIENT_ID}).raise_for_status().json()
+        self.client.headers["Authorization"] = f"Bearer {tokens['access_token']}"
+        self.refresh_token = tokens.get("refresh_token", self.refresh_token)
 
     def post_json(self, path: str, /, **fields: Any) -> Any:
         return self.client.post(path, json=fields).raise_for_status().json()
 
     def sign_in(self) -> None:
         user = {"name": "Resident", "username": "resident", "password": "password-of-the-measurement"}
-        client_id = f"{HOME_ASSISTANT_URL}/"
-        code = self.post_json("/api/onboarding/users", client_id=client_id, language="en", **user)["auth_code"]
-        grant = {"grant_type": "authorization_code", "code": code, "client_id": client_id}
-        token = self.client.post("/auth/token", data=grant).json()["access_token"]
-        self.client.headers["Authorization"] = f"Bearer {token}"
+        code = self.post_json("/api/onboarding/users", client_id=CLIENT_ID, language="en", **user)["auth_code"]
+        self.request_token(grant_type="authorization_code", code=code)
         wait_until(lambda: self.client.get("/api/config").json()["state"] == "RUNNING", "Home Assistant has started")
 
     def complete_flow(self, path: str, handler: Any, *steps: dict[str, Any]) -> Any:
@@ -93,6 +97,8 @@ class HomeAssistant:
         return (self.list_agents() - old_agents).pop()
 
     def set_devices(self, devices: Sequence[Device]) -> None:
+        # An access token expires after 30 minutes, and this call precedes each command.
+        self.request_token(grant_type="refresh_token", refresh_token=self.refresh_token)
         self.post_json("/api/services/synthetic_home/set_devices", devices=list(map(asdict, devices)))
 
     def send_command(self, agent_id: str, text: str, satellite_area: str | None) -> None:
