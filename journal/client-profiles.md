@@ -3,7 +3,7 @@
 **Problem.** With granite-4.0-350m at 43 tokens/s, a household's first Home Assistant command computed 4,838 tokens in 118 s, and so did each other room and each new device.
 94 % of that prompt is public, but granite's template renders the tools after the private device list. Open WebUI's first answer took 176 s, and its fifth message exceeded the context.
 
-All measurements are single runs on a busy x86-64 machine, with requests of Home Assistant 2027.1.0 and Open WebUI 0.12.4. [Performance](../docs/performance.md#client-profiles) has the final waits.
+Measurements are from a busy x86-64 machine, with Home Assistant 2027.1 and Open WebUI 0.12.4. [Performance](../docs/performance.md#client-profiles) has the final waits.
 
 ## Where the state lives
 
@@ -19,8 +19,26 @@ All measurements are single runs on a busy x86-64 machine, with requests of Home
 
 ## The order
 
-The private text becomes a second system message, which needs no change to any chat template. Correct calls for 64 model-written, model-labelled commands (`bench measure client-orders`), with Q8_0, raw prompts and greedy decoding.
-Two figures are from llama.cpp's backend and from ours. Differences of about four are noise.
+The private text becomes a second system message, which needs no change to any chat template.
+
+`bench measure client-orders` has Home Assistant create the requests of 24 synthetic homes, and sends 16 model-written, model-labelled commands of each to the default model, greedily.
+The table has the percentage of correct calls, and the difference from the client's order with its 95 % bootstrap interval over homes. No order was chosen on these homes.
+
+| Order | Ollama integration | llama.cpp integration |
+| --- | --- | --- |
+| The client's own | 30.2 | 26.8 |
+| **House, paragraph, the profile's tools; the rest as a second message** | 36.7; +6.5 (2.1 to 10.9) | 35.4; +8.6 (4.2 to 13.0) |
+| Only the tools sorted | 30.7; +0.5 (-3.9 to 5.2) | 27.6; +0.8 (-3.6 to 5.2) |
+| Only the text moved | 34.9; +4.7 (-1.6 to 11.7) | 31.0; +4.2 (-1.3 to 9.6) |
+| House, tools, all of the client's text | 30.5; +0.3 (-5.5 to 6.2) | 29.4; +2.6 (-2.1 to 7.6) |
+| Paragraph, tools, house, the rest | 23.4; -6.8 (-12.8 to -0.8) | 23.7; -3.1 (-7.3 to 1.0) |
+
+Most of the gain comes from having the devices near the command. Single homes ranged from two fewer to five more correct calls of 16.
+
+With Q8_0 and 16 other homes (`--seed 2`), the profile's order changed 36.7 to 35.5 (-7.4 to 4.3) with Ollama, and 35.9 to 30.9 (**-9.4 to -1.2**) with llama.cpp.
+So that loss is real, and depends on the weights. The order stays, because it is the best with the default model.
+
+The first experiment had 64 commands in one home, Q8_0 and raw prompts. Two figures are from llama.cpp's backend and from ours. The commands of one home fail together, so small differences mean little.
 
 | Order | Ollama integration | llama.cpp integration | Tokens of a first command |
 | --- | --- | --- | --- |
@@ -38,7 +56,6 @@ Two figures are from llama.cpp's backend and from ours. Differences of about fou
 The house text after the tools would make an edit cheap: 1,100 tokens per box instead of the whole trie, which also needs twice the flash while a text is staged. But it lost on accuracy and on every first command.
 My first version sorted the basic tools by size, and lost a third of the correct calls. They now keep the client's order. That choice was made on these 64 commands.
 
-With Q8_0, the llama.cpp integration's definitions are worse in every order that has the devices after the tools. With Q5_0 through the box's own API, the profile raised 21 to 28, and 19 to 21.
 The model mostly picks a wrong tool, so neither is good enough without local intents.
 
 ## Which prefixes
@@ -59,9 +76,36 @@ Two homes with the default list name made the list tool public, in the middle of
 In the lab's `households`, with 600 boxes and seed 1, the first command's p50 / p95 / p99 fell from 83 / 107 / 114 s to 16 / 28 / 38 s, without a violation.
 My first workload had six bytes per token, so the same limit held half as many tokens: 21 / 59 / 72 s.
 
+## The real applications
+
+`bench measure applications` follows the operator's guide with one Home Assistant, and sends the households' commands from another. That found [P204](bugs/P204-enum-order.md), which no replay had.
+A proxy adds a seed, because the llama.cpp integration samples at 0.7. Devices are copies of demo entities. The builds had the dev profile, and about twelve boxes shared four cores.
+
+| Waits of three homes (s) | Ollama | llama.cpp | Ollama, reference box | llama.cpp, reference box |
+| --- | --- | --- | --- | --- |
+| First command | 18.5, 18.4, 15.8 | 18.9, 18.1, 15.3 | 18.9, 19.0, 16.8 | 25.3, 20.6, 19.0 |
+| Another room | 3.4, 4.0, 3.7 | 3.9, 4.0, 4.5 | 5.0, 5.6, 5.7 | 8.2, 6.7, 7.8 |
+| One more device | 9.9, 8.5, 6.7 | 9.8, 8.5, 6.7 | 11.8, 10.0, 8.5 | 11.3, 9.7, 10.0 |
+| After an edit of the first line | 1.8, 1.0, 1.1 | 1.7, 1.5, 1.1 | 6.6, 3.8, 4.1 | 4.2, 4.3, 5.5 |
+| Open WebUI's first call | 2.9, 2.8, 3.0 | | 14.0, 8.8, 8.6 | |
+| Its first text, after that call | 4.7, 4.2, 4.5 | | 19.9, 12.3, 12.1 | |
+
+- Each integration had its own mesh. Ollama's also had Open WebUI's profile, and its edit was activated after 18 minutes, against 15. The script's token had expired by then, so the commands of the first column's edit were sent six minutes later, and were not compared.
+- Four of the 24 commands at 43 tokens/s ended with a 400 for an invalid call, and their waits last until that.
+- Of these homes, two have private tools for a list and a calendar, and compute 708 to 724 tokens. A home with the 32 tools of the problem above (`--without calendar vacuum humidifier`) computed 623 in 15.6 s, in one run.
+- The reference box generated at 0.143 s per token, without a gain from drafts. That was derived from the backend's rates, and `calibrate` later measured 0.079.
+- 30 other homes, each on a box that had answered nothing, took 17.5 / 23.7 / 25.5 s (p50 / p90 / maximum) with Ollama, and 23.0 / 30.5 / 31.3 with llama.cpp.
+- Two of them took 34 and 25 s with Home Assistant 2026.12.4 and the Ollama profile of 2027.1.1, and 36 and 27 s with llama.cpp.
+- A chat of ten messages ended at 8,600 tokens. granite answered each question with a search tool, and never from the house text.
+- All 106 compared answers equal those of a box without a cache. So did five with SmolLM2-135M, whose first command computed 658 of 5,794 tokens. Open WebUI's 36 tools become signatures there, and its first message computed 18 of 2,530.
+- An earlier run with overloaded cores took up to 6.1 s for another room, and 15.5 s for a device.
+
+The warning of `template publish` without a profile assumes 4,800 tokens for Home Assistant and 6,500 for Open WebUI. Letting boxes report their longest prompt would be exact, but would reveal a flat's devices.
+
 ## What is left
 
-- A household's rebuild on a staged text also pays for the profile's tokens from its own 420 s. At 25 tokens/s, with both clients in use, that ran out 579 tokens early. It should not be charged for those blocks.
 - An edit of the house text recomputes every profile, which takes 11 minutes for both clients at 43 tokens/s.
+- A private tool, such as a list's, is computed whole, although most of its text is equal in every home. That is about 150 tokens each.
+- `kvmesh-lab fuzz --clients` edits the profile under faults, but not its template.
 - A chat template that refuses a second system message gets the joined text before its tools, and gains little.
 - Whether two recordings are of one home is a guess from their system texts. The preview is the safeguard.

@@ -1,6 +1,6 @@
 # Home Assistant and Open WebUI themselves
 
-`bench/measure_applications.py` runs Home Assistant 2027.1.0 through its REST API, with the demo devices and both
+These results precede [client profiles](client-profiles.md#the-real-applications). `bench/measure_applications.py` ran Home Assistant 2027.1.0 through its REST API, with the demo devices and both
 integrations, and Open WebUI 0.12.4 in Chromium, with its default tools and tasks. The box has the real model, the house text
 of 1,199 tokens, and a prefill limited to 43 tokens/s. It imports and generates at the speed of a busy x86-64 machine.
 
