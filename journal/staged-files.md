@@ -23,6 +23,7 @@ granite's 1 GB would take 170. A profile now has both buffers' sizes.
 | 32 MiB, as simulated before (118.8 tokens/s) | 0.82 on 14 other seeds | 3.94 |
 | 12 MiB, and a delta for each full tier | 7.22 | |
 | 12 MiB, and staged files | 0.75 | 0.83 |
+| The same on seed 2, with the [write price](write-price.md) | 0.67 | 0.67 |
 
 The second row emulated the old rule with a temporary switch. `flat` gains because its airtime budget went to deltas. What remains in both is the time to restore 2,000 to 2,400 tokens, 0.62 to 0.74 s.
 Keeping prefixes decoded in the engine's unused cells was not built: those prompts use rare templates.
@@ -30,7 +31,7 @@ Keeping prefixes decoded in the engine's unused cells was not built: those promp
 ## Details, and what went wrong
 
 - **Evictions.** At first, staging evicted like a save. Each eviction then caused a delta that no budget paid for: `peak` had 302 packets/s instead of 248.
-  Now staging displaces only blocks without a value, whose entries leave the summary with the next delta. Any other group waits for its delta, as before, and `peak` has 5.47 s at 242 packets/s.
+  Now staging displaces only blocks without a value, whose entries leave the summary with the next delta. Any other group waits for its delta, as before, and `peak` has 5.47 s at 242 packets/s, against 5.10 with 32 MiB and 118.8 tokens/s. Seed 2 has 5.49. `house-update` has 6.40, against 6.98 with 32 MiB.
 - **The checkers** knew only saved blocks, and reported those evictions as removals from a cache with free space. The trace now has staged blocks.
 - **Restarts.** A staged file gets its name after its fsync, stays staged across a restart, and is read once more before its save. A pinned template goes to a file within seconds, so a crash no longer costs it.
   An orderly stop saves no group, which would be announced only after the next start.

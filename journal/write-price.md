@@ -41,6 +41,7 @@ The first block of a template on the house text stores 256 tokens for 80 of its 
 | The same on seed 2 | 1.27 | 1.99 | 8 % |
 | **3 more, halving every 13 minutes** | 1.05 | 1.66 | 8 % |
 | The same on seed 2 | 1.08 | 1.51 | 6 % |
+| The same on seed 3, which was not tuned on | 0.92 | 1.21 | 4 % |
 
 The last step lags less behind a falling rate of new templates. Its build also had other changes of the mesh. It leaves less for templates that appear later that day, which no workload with granite covers.
 The peak's traffic is 101 KB/s, and was 189. Restoring alone would give about 1.1, and the rest is mostly due to the reserve for new templates.
@@ -56,14 +57,15 @@ The next step would be gaps of whole slices instead of blocks, by storing a shor
 | The price (112.5 tokens/s from here on) | 4.39 | 260 |
 | The later forecast, 860 MB, and the 60 % also for the edited templates alone | 3.96 | 144 |
 
-Both runs with the price had the [false reports of removals](staged-files.md#details-and-what-went-wrong). Nearly all slow prompts follow the fourth edit, when the budget is almost spent: the library and four edits would take 1.9 GB.
+Both runs with the price had the [false reports of removals](staged-files.md#details-and-what-went-wrong). Seed 2, with 900 MB and the corrected checker, had 3.41 and no violation. The 600 boxes were not run.
+On seed 1, nearly all slow prompts follow the fourth edit, when the budget is almost spent: the library and four edits would take 1.9 GB.
 The roofline is then that of [a small cache](tail-roofline.md).
 
 ## What failed
 
 - **A forecast of 5** per new template left 190 MB unspent at the peak, and was slower on 100 boxes (4.16 against 3.25).
 - **Repairs by value.** A box that had lost its blocks copied the most valuable templates first, instead of the most used. `faults-default-cache` went from 1.85 to 2.69, probably because its designated templates outranked the popular ones, and all seemed new to it.
-  With the old order, no designation and no forecast, it has 1.47. Wiped boxes in their first minutes remain: they compute 6,700 tokens a minute.
+  With the old order, no designation and no forecast, it has 1.47, and 2.82 on seed 2. Wiped boxes in their first minutes remain: they compute 6,700 tokens a minute.
 
 ## Zones
 
