@@ -886,3 +886,15 @@ A model that had written none of them read these commits, and every other that r
 | `718d1afb`, `255c4bf8` | The daily limit of writes is 940 MB instead of 900 | Accepted as a change of the product, which the manual states. The soak's 1 GB stays. `718d1afb` also widens the times of a new test's power cut, without saying so |
 | `ab7bb051`, `371ef256`, `7db46513` | S3, P7 and P147 leave the known issues | **Stricter.** Their cases are unchanged, and must pass. In form, the last two are not commits of their own |
 | `9aac909a`, `e62b1329`, `02193b89`, and the series of rollouts and staged files | Interfaces, imports, and tests that the same series had added | Equal |
+| `204c96b8` | The lab allows the waits for a template and a profile, and the 503 of a cut-off box | **Objected in part.** The manual states all three. But a later prompt is also excused for an earlier one's wait, although on real processes it took under 0.1 s beside a waiting request. The 503 is accepted even if the box has the template |
+| `1dfa3b45`, `9e5e09e7` | Two tests that passed without their mechanism | **Stricter.** The first repairs `255c4bf8`, whose second bound this review had missed |
+| `283a937c` | Tools are compared up to the order within `enum` and `required` | Accepted as P204's change of the product. The comparison now uses the product's own canonical form |
+| `6e5bd4b3`, `14210901` | New digests, and a test leaves with the mechanism that the same series had added | Accepted |
+
+The reviewer's own further changes were read and accepted by another model:
+
+| Commit | Change |
+| --- | --- |
+| `9bd6632b` | The audit crashed on an encrypted file that its own fault had truncated |
+| `b9d2ba88` | A wiped box that reaches no member must answer 503, not 404. A run had failed on the 503 of a revoked box |
+| `e50610bd` | After `7230ab72`, the fuzzer required a closure in every zone, and estate seeds 20, 23 and 26 failed |
