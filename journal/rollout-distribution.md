@@ -74,6 +74,15 @@ On `flat`, every box assumes one channel for all 600, so the same model would ta
 
 **Memory.** While one real process received 1 GB from the command in 34 s and served chunks to another, its anonymous memory rose from 2.6 to 4.4 MB. The command's peak was 31 MB.
 
+**The peak.** p99 excess in seconds with SmolLM2's profile, without and with a rollout that starts 300 s earlier (`rollout-at-peak`, and the same record in `peak`). The target is a rise of at most 10 %. These runs preceded the staging of copies in files.
+
+| Workload | Seed 101 | 102 | 103 |
+| --- | --- | --- | --- |
+| `default-cache` | 0.83; 0.83 | 0.76; 0.75 | 0.75; 0.71 |
+| `peak`, with 48 MB, whose prompts often fetch | 5.60; 5.90 | 5.76; 6.09 | |
+
+On seed 101 the rollout added 12 control packets/s.
+
 **The switch.** `model-switch`, seed 1, has 1,500 prompts an hour, SmolLM2's profile and 1 GB. Each box restarts for 20 s in its turn, without waiting until it is idle, and loses its cache. That run preceded the staging of copies in files.
 
 | TTFT (s) | Prompts | p50 | p95 | p99 | Maximum |
