@@ -22,7 +22,9 @@ A limit remains if the change connects only two isolated boxes of 600. Neither i
 **Cause.** A joining box needs an identification, a handshake, a comparison, a listing and a download. Over six hops that each lose 24 %, one round trip in 27 succeeds.
 
 **Tried.** The response to its handshake carries the revocations, or from about four on their IDs. That leaves two round trips.
-It is not merged: together with [fewer size thresholds](../control-plane-size.md), it failed `staggered_boots_with_dead_boxes_cause_few_path_discoveries` in two of four builds, by one late catalog, which was not traced.
+It is not merged: together with [fewer size thresholds](../control-plane-size.md), it failed `staggered_boots_with_dead_boxes_cause_few_path_discoveries` in three of five builds. In each, a neighbor's catalog lacked the block of the box that boots last, at the join address.
+That was not traced. The test has no revocation, so the handshake's change sends nothing there; the thresholds and the tree's shorter messages remain as causes, at least of its timing.
+The change is a hook in `sessions/handshake.rs`: if an initiator asks for the credential, the directory's one-way `Introduce` rides in the response, with the box's own record.
 
 The worst delay in seconds of six joining boxes among 100, as the range over seeds 1 to 6. The cases are variants of the known issue's.
 
