@@ -27,12 +27,12 @@ CASES = {
     "H21": "engine/memory_of_a_small_machine.py",
     "H44": "simulator/staggered_power_cut.workload.jsonl",
     "S28": "simulator/slow_lossy_join.case.jsonl",
+    "P7": "simulator/packet_limit.py",
     "P54": "../../crates/kvmesh-lab/tests/large_regressions/joining-boxes-resume-behind-slow-relays.case.jsonl",
     "P43": "../../crates/kvmesh-lab/tests/large_regressions/one-relay-serves-many-slow-boxes.case.jsonl",
 }
 FIXED_CASES = {
     "W50": "records/running_group_outdated_text.py",
-    "P7": "simulator/packets_of_the_first_publications.py",
 }
 
 

@@ -1,6 +1,8 @@
 # P7: A mass restart exceeds the packet budget
 
-**Fixed without faults.** Six of the seeds 103 to 116 of `default-cache` exceeded 250 packets/s, by up to 14, in the first five minutes of their history. [The budget's entry](../airtime-budget.md#the-first-five-minutes) has the causes.
+**Open for stampedes.** `stampede` (seed 101) had 237 to 311 packets/s on four builds. In the traced one with 269, the tree took 20 s for a trending text, so the fallback flooded it too. 200 prompts also save their blocks at once.
+
+**Fixed for the other measured workloads.** Six of the seeds 103 to 116 of `default-cache` exceeded 250 packets/s, by up to 14, in the first five minutes of their history. [The budget's entry](../airtime-budget.md#the-first-five-minutes) has the causes.
 
 **The mass restart is closed by a change of the limit.** The 250 packets/s now apply to workloads without faults. With faults, control traffic may take 10 % of the busiest collision domain in any five minutes.
 `faults-default-cache` has 7.8 % and 456 packets/s with [the airtime budget](../airtime-budget.md). The test is now `mass_restart_stays_within_the_airtime_budget`. The rest describes the earlier limit.
