@@ -83,15 +83,18 @@ With 48 MB, these still exceeded the limit, almost only by traffic that waits fo
 | 200, and batches of 24 instead of 32 packets per box and window | 224 | 266 | Not run |
 | 180, 24, and elected copies wait above a debt of 0.8 deltas | 208 | Not run | Not run |
 | 180, 24, and a rendezvous call is charged twice | 241 | 271 | Not run |
-| All four (kept) | Not run | 239 | Not run |
+| All four (kept) | Not run | 239 | 311; seed 102 had 217 |
+| The same with batches of 32 | 224 | 249 | 273 |
 
 After an edit, rendezvous calls take 53 packets/s. Their responses were charged to a few servers, whose charges are capped, so I expected charging the callers to suffice. It gained nothing by itself,
 because the elected copies that cause those calls ignored any debt. The p99 TTFT of `house-update` was 8.5 to 9.0 s before, and 9.5 s with all four.
+`peak` then had 221 packets/s and a p99 excess of 5.93 s, from 5.79.
+**Stampedes became slower:** the median TTFT of seed 101 rose from 0.74 to 1.3 s, and the p95 of its burst with 60 s of lead from 5.6 to 10.2 s. That was not traced. The wait of elected copies is the likely cause, and should perhaps exempt a template that is being used.
 The lower rate costs `default-cache` nothing, because staged files cut its deltas to a third: its copies end about 6,000 s before the peak.
 
 ## Under faults
 
-`faults-default-cache` misses the 2 % at the peak: 3.8 % on seed 101 and 5.0 % on seed 103, and 3.4 % on seed 101 with staged files and 180 packets/s. The median box has 2.1 to 2.9 %. Seed 103's busiest domain, in percent:
+`faults-default-cache` misses the 2 % at the peak: 3.8 % on seed 101 and 5.0 % on seed 103, and 3.4 and 3.6 % on seed 101 with staged files and 180 packets/s. The median box has 2.1 to 2.9 %. Seed 103's busiest domain, in percent:
 
 | Traffic | On the 40 boxes' links of 0.5 Mbps | On the others |
 | --- | --- | --- |

@@ -39,7 +39,7 @@ so the receiver's file lacked the block, and the holder's card needed 33 s to re
 
 A box that has had only partial summaries of a neighbor for 8 s now asks it which boxes hold its stale summary, and downloads that from one of them.
 It does not ask if it has one on flash and all its neighbors have restarted, so a power cut of the building causes almost no requests.
-A first version asked the box's own neighbors. That left one violation on seed 101, where a wiped box had only two neighbors for 18 s, and both had restarted.
+A first version asked the box's own neighbors. That left one violation on seed 101, where a wiped box had only two neighbors for 18 s, and both had restarted. That seed now has none.
 Test: `restarted_box_copies_the_stale_summary_of_a_verifying_neighbor_from_a_third_box`.
 
 This was first rejected, as an announcement of unverified blocks. But the restarted box announces nothing: the receiver gets the stale entries that its other neighbors hold anyway, and a damaged block is a miss.

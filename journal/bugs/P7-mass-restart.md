@@ -1,6 +1,6 @@
 # P7: A mass restart exceeds the packet budget
 
-**Open for stampedes.** `stampede` (seed 101) had 237 to 311 packets/s on four builds. In the traced one with 269, the tree took 20 s for a trending text, so the fallback flooded it too. 200 prompts also save their blocks at once.
+**Open for stampedes.** `stampede` (seed 101) had 237 to 311 packets/s on five builds. In the traced one with 269, the tree took 20 s for a trending text, so the fallback flooded it too. 200 prompts also save their blocks at once.
 
 **Fixed for the other measured workloads.** Six of the seeds 103 to 116 of `default-cache` exceeded 250 packets/s, by up to 14, in the first five minutes of their history. [The budget's entry](../airtime-budget.md#the-first-five-minutes) has the causes.
 
