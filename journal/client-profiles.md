@@ -36,7 +36,7 @@ The table has the percentage of correct calls, and the difference from the clien
 Most of the gain comes from having the devices near the command. Single homes ranged from two fewer to five more correct calls of 16.
 
 With Q8_0 and 16 other homes (`--seed 2`), the profile's order changed 36.7 to 35.5 (-7.4 to 4.3) with Ollama, and 35.9 to 30.9 (**-9.4 to -1.2**) with llama.cpp.
-So that loss is real, and depends on the weights. The order stays, because it is the best with the default model.
+So that loss is real, and depends on the weights. The order stays, because it is the best with the default model. On those homes, the default model went from 31.2 to 34.8 (-0.8 to 7.8) with Ollama, and from 29.3 to 36.3 (1.6 to 12.1) with llama.cpp.
 
 The first experiment had 64 commands in one home, Q8_0 and raw prompts. Two figures are from llama.cpp's backend and from ours. The commands of one home fail together, so small differences mean little.
 
