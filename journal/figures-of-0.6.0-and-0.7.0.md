@@ -84,3 +84,41 @@ These runs use the stand-in engine. The simulated ones are from 0.7.0 at `4a4ab9
 | The 19 saved cases of 600 boxes | Three show [known issues](../README.md#known-issues) |
 | `kvmesh-lab soak --nodes 40 --days 25` | On one day, one box's record files were 2 % above their bound |
 | 248 power losses of 20 [machines](../docs/testing.md#separate-machines) with 44 boxes, at 4 Mbps with 2 % loss, before the last changes of 0.6.0 | All saved blocks and 171 confirmed changes survived, and all 811 answers were right |
+
+## Figures of 0.6.0 for special cases
+
+The simulated figures of these sections pool seeds 101 to 116 unless stated.
+
+### Stampedes
+
+200 boxes request a new 1,200-token template within 5, 60 or 300 s. Computing it takes 28 s. The table gives TTFT p50 / p99 with the stand-in.
+
+| `burst-5s` | `burst-60s` | `burst-no-lead` | `burst-300s` |
+| --- | --- | --- | --- |
+| 27.6 / 30.5 | 1.7 / 28.8 | 1.8 / 29.0 | 0.7 / 26.8 |
+
+### A household's own waits
+
+On `household`, voice commands compete with chats and their background tasks on one box. The table gives TTFT p50 / p99 for a box with 1 GB of RAM.
+
+| Engine | Seeds | `voice` | `chat` | `task` | Targets for p99 |
+| --- | --- | --- | --- | --- | --- |
+| Stand-in | 6 | 0.6 / 1.9 | 0.8 / 2.5 | 36.7 / 129.8 | 3, 5 and 180 |
+| Profile | 16 | 1.9 / 4.5 | 1.3 / 4.5 | 56.7 / 166.6 | 5 for `voice` |
+
+`python3 -m bench measure client-waits household --output-directory runs/waits` sends real clients' requests to the real model, limited to a prefill of 43 tokens/s.
+In one run on a busy x86-64 VM, which imports and generates faster than a box, [these cases](real-applications.md#waits) began within 0.3 to 1.8 s:
+a command after a staged edit, during a long answer and after a restart, and a chat turn behind background requests. A pasted template of 3,600 tokens is computed, which took 85 s.
+
+### Real processes
+
+These figures are from x86-64 VMs. The real model was slowed to the profile's speeds.
+
+| Script | Case | Result |
+| --- | --- | --- |
+| `python3 -m bench machines new-box` | A new box on its own machine starts a 1,200-token template at 8 Mbps, three times | TTFT 4.6; the target is 5 |
+| `python3 -m bench workloads real-model` | 100 real-model boxes start empty, at three times the peak's load, once on 32 otherwise idle vCPUs | No violation. TTFT p50 / p95 is 2.08 / 29.3, against 2.02 / 29.1 in the simulator |
+| `kvmesh-lab run` | 600 stand-in boxes replay seed 101 of `published`, once | No violation. p99 excess is 12.1, as in the simulator |
+| `tests/test_shaped_links.py` | The stand-in fetches 600 tokens through the kernel's token bucket at 2 and 8 Mbps | TTFT is 6 to 13 % above the limit that link and engine set |
+
+The journal compares [0.6.0 with 0.4.0](planner.md#real-processes-of-060) on 100 processes.
