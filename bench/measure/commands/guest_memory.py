@@ -103,7 +103,9 @@ def main() -> None:
         environment = {"KVMESH_OPERATOR_KEY": "operator.key", "KVMESH_DATA_DIRECTORY": f"{HOLDER_PORTS[0]}/data"}
 
         def run_command(*words: str | Path) -> None:
-            subprocess.run([binary, *words], cwd=directory, env=environment, check=True, stdout=subprocess.DEVNULL)
+            result = subprocess.run([binary, *words], cwd=directory, env=environment, capture_output=True, text=True)
+            if result.returncode:
+                raise RuntimeError(f"kvmesh {words[0]} failed: {result.stderr}")
 
         def enrol_box(name: str) -> None:
             run_command("join", "invitation", "--keep-invitation", "--label", name, "--data-directory", f"{name}/data")
