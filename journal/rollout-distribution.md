@@ -79,7 +79,7 @@ On `flat`, every box assumes one channel for all 600, so the same model would ta
 | Workload | Seed 101 | 102 | 103 |
 | --- | --- | --- | --- |
 | `default-cache` | 0.83; 0.83 | 0.76; 0.75 | 0.75; 0.71 |
-| `peak`, with 48 MB, whose prompts often fetch | 5.60; 5.90 | 5.76; 6.09 | |
+| `peak`, with 48 MB, whose prompts often fetch | 5.60; 5.90 | 5.76; 6.09 | 5.63; 5.77 |
 
 On seed 101 the rollout added 12 control packets/s.
 
