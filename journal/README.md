@@ -91,6 +91,7 @@ Each file records one design decision: the problem, every option with its number
 - [A stricter disk model, and the order of disk operations](disk-model.md)
 - [Read errors that prove no damage](read-errors.md)
 - [Power loss on separate machines](power-loss.md)
+- [Full caches on real processes](runs-on-processes.md)
 - [Zones on separate machines](zones-on-machines.md)
 - [Bounding the state that waits for flash](export-memory.md)
 - [Flat memory: expire by age, not only by count](flat-memory.md)

@@ -898,3 +898,5 @@ The reviewer's own further changes were read and accepted by another model:
 | `9bd6632b` | The audit crashed on an encrypted file that its own fault had truncated |
 | `b9d2ba88` | A wiped box that reaches no member must answer 503, not 404. A run had failed on the 503 of a revoked box |
 | `e50610bd` | After `7230ab72`, the fuzzer required a closure in every zone, and estate seeds 20, 23 and 26 failed |
+
+Another model read `8b49cd8c`: P7's case now covers three workloads, which is stricter. That commit also exempted stampedes from the guarantee's sentence; the exemption is reverted, and the known issue states the miss.

@@ -69,3 +69,17 @@ The smaller buffers also caused [P91](P91-context-exceeds-value-limit.md) and [P
 **Open.** Published texts have no limit, and their revisions stay in memory. Members' records (39 MiB), the library (16 MiB) and the schema processes (56 MiB) also have limits that such a machine cannot meet together with a full context.
 Keeping revisions on flash needs a fallible read wherever a record is sent. Compressing each against its successor avoids that, but changes every use of `Record::encoded`; neither was built.
 Mapping the weights or the records would let the kernel evict them, but a damaged card could then change answers or kill the process.
+
+## Under an enforced limit, with the default model
+
+`python3 -m bench measure guest-memory` on `255c4bf8`: granite-4.0-350m in Debian 12 with systemd, in QEMU with 512 MiB and no swap, in a mesh of four. One run.
+
+| After | Largest anonymous memory | Least available memory |
+| --- | --- | --- |
+| The start | 289 MB | 153 MB |
+| A grammar, and conversations that exceed the memory tier | 301 MB | 140 MB |
+| Three concurrent fetches that each fill the context | 391 MB | 51 MB |
+| 200 published templates of 1,000 tokens | 391 MB | 51 MB |
+
+The last stage, a preempted prompt during bursts of large requests, had run for six minutes without a kill when this was written. The emulated CPUs compute under two tokens a second, so the context is filled by fetches.
+The mesh's records are those of four boxes, and the case with 70 MB of revisions was not run, so the issue stays open.

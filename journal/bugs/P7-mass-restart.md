@@ -40,3 +40,5 @@ Models found it with the workload `faults`. [One-way loss](P7-one-way-traffic.md
 **To try** for 600 boxes: download several chunks per request, and send a restarted box no summary that it has on flash. Both change the protocol.
 
 **Test.** `known_issue_mass_restart_stays_within_the_packet_budget`: 72 packets/s among 200 boxes, whose share is 50.
+
+`default-cache` with granite's profile also had 284 packets/s on seed 103 at `a9212e2f`, in the second five minutes of its history, and 220 and 227 on two other seeds. At `255c4bf8`, that seed had 253. It is not traced.
