@@ -19,6 +19,7 @@ from typing import Any
 
 from bench.harness.lab_mesh import BINARY_DIRECTORY
 from bench.workloads.generator import Workload
+from bench.workloads.limits import LIMIT_BUILDERS
 from bench.workloads.reference import BUILDERS, write_workloads
 from bench.workloads.scoring import score_runs
 from bench.workloads.targets import TARGET_BUILDERS
@@ -61,9 +62,13 @@ class Run:
 
 def find_builder(workload: str) -> Callable[[int, str], Workload]:
     """Return the builder of a name such as `peak-building`, or exit with the known names."""
-    builders = {
-        f"{builder.__name__.removeprefix('build_').replace('_', '-')}-{topology}": builder
+    builders_by_name = {
+        builder.__name__.removeprefix("build_").replace("_", "-"): builder
         for builder in [*BUILDERS, *VARIANT_BUILDERS, *TARGET_BUILDERS]
+    }
+    builders = {
+        f"{name}-{topology}": builder
+        for name, builder in (builders_by_name | LIMIT_BUILDERS).items()
         for topology in ("building", "flat", "estate")
     }
     if workload not in builders:
