@@ -161,10 +161,12 @@ def main() -> None:
     parser.add_argument("--tools", action="store_true", help="also time complete tool calls")
     parser.add_argument("--ollama", action="store_true", help="ask the box through the Ollama API")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3], help="one round each")
+    parser.add_argument("--peer-setting", type=int, choices=range(len(PEER_SETTINGS)), help="run only this peer")
     arguments = parser.parse_args()
+    peer_settings = PEER_SETTINGS if arguments.peer_setting is None else [PEER_SETTINGS[arguments.peer_setting]]
     samples: Samples = defaultdict(list)
     with ExitStack() as exit_stack:
-        peer_urls = [exit_stack.enter_context(run_llama_server(arguments, settings)) for settings in PEER_SETTINGS]
+        peer_urls = [exit_stack.enter_context(run_llama_server(arguments, settings)) for settings in peer_settings]
         for seed in arguments.seeds:
             series = [list_text_cases(seed, token_count) for token_count in arguments.tokens]
             for cases in series + ([list_tool_cases(seed)] if arguments.tools else []):
