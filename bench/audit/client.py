@@ -15,6 +15,9 @@ def send_request(
 ) -> None:
     """Store the result in exchange."""
     request: dict[str, Any] = {"model": model, "messages": messages, "stream": exchange.is_streamed}
+    exchange.model = model
+    if exchange.tools:
+        request["tools"] = exchange.tools
     if exchange.api == "openai":
         path = "/v1/chat/completions"
         request |= {"max_tokens": exchange.max_tokens, "stream_options": {"include_usage": True}}

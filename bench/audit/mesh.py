@@ -13,7 +13,7 @@ from typing import Any
 from bench.audit.disk_image import DiskImage
 from bench.audit.memory_scan import MemoryScanner, build_library
 from bench.audit.packet_checks import CALLS_FILE_NAME
-from bench.audit.record import DEFAULT_NEIGHBOR_COUNT, Record
+from bench.audit.record import DEFAULT_NEIGHBOR_COUNT, GATEWAY_COUNT, Record
 from bench.audit.relay import Relay
 from bench.harness.lab_mesh import parse_metrics, read_url, run_process, wait_until
 
@@ -77,21 +77,22 @@ class Mesh:
     def __init__(
         self, options: argparse.Namespace, exit_stack: ExitStack, binaries: Sequence[Path] = (), open_count: int = 0
     ) -> None:
-        """The nodes run binaries in turn. The last open_count nodes join with an invitation that stays open."""
+        """The nodes run binaries in turn. The last open_count nodes join with an invitation that stays open.
+
+        With options.zones, each zone has options.nodes consecutive nodes.
+        """
         directory: Path = options.output_directory.absolute()
         self.binary: Path = options.binary_directory / "kvmesh"
         self.binaries = list(binaries or [self.binary])
         self.neighbor_count: int = getattr(options, "neighbor_count", DEFAULT_NEIGHBOR_COUNT)
         self.key_path, self.open_invitation_path = directory / "operator.key", directory / "open-invitation"
-        invitation_path = directory / "invitation"
-        node_ips = [f"127.78.0.{index + 1}" for index in range(options.nodes)]
+        self.zone_size: int = options.nodes
+        node_ips = [f"127.78.0.{index + 1}" for index in range(options.nodes * getattr(options, "zones", 1))]
         mesh_port, http_port = (reserve_port(exit_stack, kind) for kind in (socket.SOCK_DGRAM, socket.SOCK_STREAM))
+        self.mesh_addresses = [f"{ip}:{mesh_port}" for ip in node_ips]
         self.relay = Relay(node_ips, mesh_port, 100 if options.model else 50, directory / "packets.bin")
         self.relay.start_process(exit_stack)
         run_kvmesh(self.binary, "init", "--operator-key", self.key_path)
-        join_options = [f"--join-address={ip}:{mesh_port}" for ip in node_ips[:2]]
-        for path in (invitation_path, self.open_invitation_path):
-            run_kvmesh(self.binary, "invite", path, "--operator-key", self.key_path, *join_options)
         # Small enough to cause evictions.
         self.cache_budget_bytes = 150_000_000 if options.model else 40_000_000
         build_library(directory)
@@ -100,25 +101,44 @@ class Mesh:
             binary = self.binaries[index % len(self.binaries)]
             is_traced = index == TRACED_NODE and bool(shutil.which("strace"))
             node = Node(directory / f"node-{index}", f"http://{ip}:{http_port}", binary, is_traced, exit_stack)
-            self.write_config(node, f"{ip}:{mesh_port}", options.model)
+            self.write_config(node, self.mesh_addresses[index], options.model)
             if getattr(options, "power_loss", False):
                 node.create_disk_image(2 * self.cache_budget_bytes + IMAGE_RESERVE_BYTES)
-            arguments = ("--config", node.config_path, "--label", index, "--keep-invitation")
-            is_open = index >= options.nodes - open_count
-            run_kvmesh(binary, "join", self.open_invitation_path if is_open else invitation_path, *arguments)
-            node.start_process()
             self.nodes.append(node)
-        node_ids = [(node.get_status() or {})["membership"]["id"] for node in self.nodes]
         directories = [node.directory for node in self.nodes]
         self.record = Record(
-            directories, node_ids, node_ips, self.relay.capture_path, not options.model, self.cache_budget_bytes
+            directories, [], node_ips, self.relay.capture_path, not options.model, self.cache_budget_bytes
         )
-        self.record.neighbor_count = self.neighbor_count
-        wait_until(lambda: all(map(self.has_joined, self.nodes)), "all nodes have their members and neighbors")
-        self.close_invitation(invitation_path)
+        self.record.neighbor_count, self.record.zone_size = self.neighbor_count, self.zone_size
+        self.create_invitation(self.open_invitation_path, 0)
+        for first_index in range(0, len(self.nodes), self.zone_size):
+            self.enrol_zone(first_index, open_count)
+
+    def create_invitation(self, path: Path, first_index: int) -> None:
+        """Its join addresses, which become a zone's gateways, are those of the nodes from first_index on."""
+        addresses = self.mesh_addresses[first_index : first_index + GATEWAY_COUNT]
+        options = [f"--operator-key={self.key_path}", *(f"--join-address={address}" for address in addresses)]
+        if first_index:
+            options += [f"--zone=zone{first_index}", f"--url={self.nodes[0].url}", "--yes"]
+        run_kvmesh(self.binary, "invite", path, *options)
+
+    def enrol_zone(self, first_index: int, open_count: int) -> None:
+        nodes, path = self.nodes[first_index:][: self.zone_size], self.key_path.with_name(f"invitation{first_index}")
+        if first_index:
+            options = [f"--operator-key={self.key_path}", f"--url={self.nodes[0].url}", "--yes"]
+            run_kvmesh(self.binary, "zone", "create", f"zone{first_index}", *options)
+        self.create_invitation(path, first_index)
+        for index, node in enumerate(nodes, first_index):
+            arguments = ("--config", node.config_path, "--label", index, "--keep-invitation")
+            is_open = index >= len(self.nodes) - open_count
+            run_kvmesh(node.binary, "join", self.open_invitation_path if is_open else path, *arguments)
+            node.start_process()
+        self.record.node_ids += [(node.get_status() or {})["membership"]["id"] for node in nodes]
+        wait_until(lambda: all(map(self.has_joined, nodes)), "all nodes have their members and neighbors")
+        self.close_invitation(path)
 
     def has_joined(self, node: Node) -> bool:
-        has_all_members = (node.get_status() or {})["membership"]["member_count"] == len(self.nodes)
+        has_all_members = (node.get_status() or {})["membership"]["member_count"] == self.zone_size
         return has_all_members and node.count_reachable_neighbors() >= self.record.get_min_neighbor_count()
 
     def close_invitation(self, path: Path) -> None:

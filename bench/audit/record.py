@@ -20,6 +20,8 @@ ERASING_ACTIONS = {"wipe", "restore"}
 STOPPING_ACTIONS = {"kill", "power_loss", "terminate", "forge", *ERASING_ACTIONS}
 
 DEFAULT_NEIGHBOR_COUNT = 24
+# The first nodes of each zone.
+GATEWAY_COUNT = 2
 
 NEVER = 1e20
 # The relay delays a packet by at most 0.25 s. The rest is for the receiver's scheduling.
@@ -53,6 +55,8 @@ class Exchange:
     text: str = ""
     # Empty unless the answer is complete.
     usage: dict[str, int] = field(default_factory=dict)
+    model: str = ""
+    tools: list[dict[str, Any]] = field(default_factory=list)
 
 
 @dataclass
@@ -114,6 +118,8 @@ class Record:
     is_stand_in: bool
     cache_budget_bytes: int
     neighbor_count: int = DEFAULT_NEIGHBOR_COUNT
+    # None in a mesh without zones.
+    zone_size: int | None = None
     published_texts: list[str] = field(default_factory=list)
     notice_texts: list[str] = field(default_factory=list)
     exchanges: list[Exchange] = field(default_factory=list)
@@ -138,12 +144,17 @@ class Record:
     # A real model's answer and prompt length, by `format_reference_key`.
     references: dict[str, tuple[str, int]] = field(default_factory=dict)
 
+    def list_zone_nodes(self, node: int) -> range:
+        """Return the nodes of node's zone, which are consecutive."""
+        size = self.zone_size or len(self.node_ids)
+        return range(node - node % size, node - node % size + size)
+
     def is_fully_linked(self) -> bool:
-        return len(self.node_ids) <= self.neighbor_count
+        return len(self.list_zone_nodes(0)) <= self.neighbor_count
 
     def get_min_neighbor_count(self) -> int:
         """In a large mesh, a node that is nobody's nearest is entitled only to a third of neighbor_count."""
-        return len(self.node_ids) - 1 if self.is_fully_linked() else math.ceil(self.neighbor_count / 3)
+        return len(self.list_zone_nodes(0)) - 1 if self.is_fully_linked() else math.ceil(self.neighbor_count / 3)
 
     def has_fault(self, node: int, actions: set[str], started_at: float, ended_at: float) -> bool:
         return any(

@@ -8,6 +8,7 @@ STATE_BYTES_PER_TOKEN = 4096
 MASK = 2**64 - 1
 ROLE_TOKENS = {"system": 4, "user": 5, "assistant": 6}
 END_TOKEN = 1
+TOOL_TOKEN = 2
 FIRST_WORD_TOKEN = 8
 
 
@@ -38,12 +39,24 @@ def compute_template_seeds(text: str) -> list[int]:
     return compute_seeds([ROLE_TOKENS["system"], *map(encode_word, (text + "x").split()[:-1])])
 
 
-def run_stand_in(messages: Messages, max_tokens: int) -> tuple[str, list[int]]:
-    """Reimplement the stand-in model without a cache. Return its answer and the seeds of prompt and answer."""
+def encode_text(marker: int, text: str) -> list[int]:
+    return [marker, *map(encode_word, text.split())]
+
+
+def encode_messages(messages: Messages) -> list[int]:
     tokens = []
     for message in messages:
-        tokens += [ROLE_TOKENS[message["role"]], *map(encode_word, message["content"].split()), END_TOKEN]
-    seeds, words = compute_seeds([*tokens, ROLE_TOKENS["assistant"]]), []
+        tokens += [*encode_text(ROLE_TOKENS[message["role"]], message["content"]), END_TOKEN]
+    return tokens
+
+
+def run_stand_in(messages: Messages, max_tokens: int) -> tuple[str, list[int]]:
+    """Reimplement the stand-in model without a cache. Return its answer and the seeds of prompt and answer."""
+    return generate_answer(encode_messages(messages), max_tokens)
+
+
+def generate_answer(chat_tokens: list[int], max_tokens: int) -> tuple[str, list[int]]:
+    seeds, words = compute_seeds([*chat_tokens, ROLE_TOKENS["assistant"]]), []
     for _ in range(max_tokens):
         words.append("".join(chr(ord("a") + mix_hash(seeds[-1], 0) // 26**index % 26) for index in range(5)))
         seeds.append(mix_hash(seeds[-1], encode_word(words[-1])))
