@@ -56,6 +56,13 @@ pub enum Event {
     FetchAbandoned { lookup_id: LookupId, holder: NodeId },
     /// The engine began a run of prefill steps for a prompt, or its first decoding step.
     ComputeStarted { lookup_id: LookupId },
+    /// The engine sampled a prompt's first token. `durations_s` add up to the time since its submission.
+    FirstTokenGenerated {
+        prompt_tokens: usize,
+        durations_s: Vec<(PromptActivity, f64)>,
+    },
+    /// A request has waited for a quorum read or for a newer text. Its prompt may have run meanwhile.
+    TemplateAwaited { duration_s: f64 },
     /// The prompt was answered or cancelled.
     PromptFinished { lookup_id: LookupId },
     /// The prompt left the engine to another one.
@@ -69,6 +76,17 @@ pub enum Event {
     },
     /// The engine spent `duration_s` on work that no prompt waited for.
     BackgroundCompute { duration_s: f64 },
+    /// Lasts until the next such event, or the end of the process.
+    PlannerActivityChanged { activity: PlannerActivity },
+    /// This box has the text of a published template. Repeated after a start.
+    PublishedTextLoaded {
+        name: String,
+        version: u64,
+        token_count: usize,
+        last_key: BlockKey,
+    },
+    /// A quorum read has made this box current.
+    BecameCurrent,
     /// This box received a valid chunk of a rollout's file.
     ChunkReceived { source: NodeId },
     /// The file of a rollout is verified and synced. Repeated after a start and after a repair.
@@ -78,4 +96,48 @@ pub enum Event {
         peer: NodeId,
         service_code: Option<u8>,
     },
+}
+
+/// What a prompt spends time on before its first token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PromptActivity {
+    Queue,
+    /// The part of the reads that no import overlaps.
+    FlashRead,
+    /// Decoding cached or fetched state into the engine.
+    Import,
+    /// Computing shared tokens while the fetch is idle: it knows no holder that is worth a transfer.
+    SharedPrefill,
+    /// The same, while the template's rendezvous box knows of no signed copy yet.
+    Signatures,
+    /// The same, while a rendezvous box is asked for holders.
+    Lookup,
+    /// The same, while the box waits for a holder's response, or after a failed transfer.
+    HolderWait,
+    /// The same, while slices arrive.
+    Transfer,
+    PrivatePrefill,
+    Generation,
+    /// On the engine, in none of the above.
+    Other,
+}
+
+/// What the planner of copies is doing or waiting for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PlannerActivity {
+    /// No advertised template is missing and worth a copy.
+    NoDemand,
+    /// The daily writes are spent, or no missing block is worth their price.
+    WriteBudget,
+    ComputeBudget,
+    AirtimeBudget,
+    /// The random delay that lets neighbors go first, or the backoff after a failed attempt.
+    CopyDelay,
+    /// Moving staged copies to flash, which may wait for the airtime of a delta.
+    Flush,
+    TextDownload,
+    /// A copy is queued for the engine, or running.
+    CopyJob,
 }

@@ -358,6 +358,11 @@ pub trait Cluster {
     /// Returns, in order, the node's events since the previous call, across restarts.
     fn take_trace_events(&self, node: usize) -> Result<Vec<(Instant, Event)>>;
 
+    /// `None` unless this cluster has observed how its nodes joined.
+    fn get_formation(&self) -> Option<Formation> {
+        None
+    }
+
     /// Called once, after the history and 60 s before time 0. `flood` and `full-resend` stop
     /// behaving as `textbook` here.
     fn end_history(&self) {}
@@ -367,6 +372,14 @@ pub trait Cluster {
 
     /// Called once the last prompt has finished, before the nodes are stopped.
     fn end_measurement(&self) {}
+}
+
+#[derive(Clone)]
+pub struct Formation {
+    /// By node index: from the first start until the node knew its whole zone.
+    pub joins: Vec<Range<Instant>>,
+    /// [`TrafficCounters::compute_mean_airtime_s`] at the end of the last of them.
+    pub mean_airtime_s: f64,
 }
 
 /// Waits, for at most 3 minutes, until the control traffic of starting nodes has subsided.

@@ -61,6 +61,10 @@ pub struct Evidence {
     pub traffic_samples: Vec<Timed<TrafficCounters>>,
     /// From the first event to `end_s`, each with the time of its end. Silent intervals are omitted.
     pub control_intervals: Vec<Timed<ControlInterval>>,
+    /// The cumulative time for which frames occupied the medium, as the mean over all radios.
+    pub mean_airtime_samples: Vec<Timed<f64>>,
+    /// By node index: from the first start until the node knew its whole zone. Empty if unknown.
+    pub joins: Vec<std::ops::Range<f64>>,
     /// From the first event to the end of the history.
     pub history_message_types: MessageTypes,
     pub measured_message_types: MessageTypes,
@@ -95,6 +99,10 @@ impl Evidence {
         shift_items(&mut self.faults, offset_s);
         shift_items(&mut self.control_intervals, offset_s);
         shift_items(&mut self.corrupted_files, offset_s);
+        shift_items(&mut self.mean_airtime_samples, offset_s);
+        for join in &mut self.joins {
+            *join = join.start + offset_s..join.end + offset_s;
+        }
     }
 
     /// The version of the selected template that the response to `prompt` states, if it exists.

@@ -52,6 +52,15 @@ pub struct TrafficCounters {
     pub message_types: MessageTypes,
 }
 
+impl TrafficCounters {
+    /// The time for which frames occupied the medium, as the mean over all radios.
+    pub fn compute_mean_airtime_s(&self) -> f64 {
+        let nodes = self.nodes.iter();
+        let airtimes_s = nodes.map(|node| node.control_airtime_s + node.transfer_airtime_s);
+        airtimes_s.sum::<f64>() / self.nodes.len().max(1) as f64
+    }
+}
+
 /// Control traffic by the name of a datagram service, and under `streams` and `other`. It is all
 /// `other` for processes, of which the emulator sees only encrypted packets.
 pub type MessageTypes = BTreeMap<String, MessageTraffic>;

@@ -42,6 +42,10 @@ impl Node {
         Self(Arc::new(state))
     }
 
+    pub(crate) fn record_event(&self, event: kvmesh_core::trace::Event) {
+        self.0.env.record_event(event);
+    }
+
     /// Tokenizes and queues a request.
     pub fn submit(&self, request: CompletionRequest) -> Result<Completion, SubmitError> {
         self.0.submitter.submit_prompt(request)

@@ -50,12 +50,16 @@ impl Phase<'_> {
     ) -> (T, MessageTypes) {
         let mut traffic = self.cluster.get_traffic();
         let start_types = traffic.message_types.clone();
+        self.add_mean_airtime(0.0);
         let mut future = std::pin::pin!(future);
         let output = loop {
             let start_time = Instant::now();
             let result = timeout(SAMPLE_INTERVAL, &mut future).await;
             let previous = std::mem::replace(&mut traffic, self.cluster.get_traffic());
             let duration_s = start_time.elapsed().as_secs_f64();
+            self.add_mean_airtime(
+                traffic.compute_mean_airtime_s() - previous.compute_mean_airtime_s(),
+            );
             let airtimes_s = zip(&traffic.nodes, &previous.nodes)
                 .map(|(end, start)| end.control_airtime_s - start.control_airtime_s);
             let mut window = self.replay.airtime_window.borrow_mut();
@@ -81,6 +85,12 @@ impl Phase<'_> {
             total.airtime_s -= start.airtime_s;
         }
         (output, traffic.message_types)
+    }
+
+    fn add_mean_airtime(self, added_s: f64) {
+        let samples = &mut self.replay.evidence.borrow_mut().mean_airtime_samples;
+        let total_s = samples.last().map_or(0.0, |sample| sample.value) + added_s;
+        samples.push(self.add_timestamp(total_s));
     }
 }
 

@@ -98,6 +98,7 @@ impl<'a> Replay<'a> {
             cluster,
             Instant::now() + Duration::from_secs_f64(span_s),
         );
+        phase.record_formation();
         let (result, message_types) = phase
             .record_control_traffic(phase.replay_events(history, 0.0))
             .await;
@@ -238,6 +239,21 @@ impl<'a> Phase<'a> {
         }
         sleep_until(self.get_instant(end_s)).await;
         Ok(())
+    }
+
+    fn record_formation(self) {
+        let Some(formation) = self.cluster.get_formation() else {
+            return;
+        };
+        let mut evidence = self.replay.evidence.borrow_mut();
+        evidence.joins = (formation.joins.iter())
+            .map(|join| self.convert_time(join.start)..self.convert_time(join.end))
+            .collect();
+        let start_s = evidence.joins[0].start;
+        let end_s = (evidence.joins.iter()).fold(start_s, |end_s, join| end_s.max(join.end));
+        evidence.mean_airtime_samples = [(start_s, 0.0), (end_s, formation.mean_airtime_s)]
+            .map(|(time_s, value)| Timed { time_s, value })
+            .into();
     }
 
     /// Returns the sample's time.

@@ -4,6 +4,8 @@ mod chart;
 mod control_traffic;
 mod html;
 mod load;
+mod phases;
+mod prompt_time;
 mod prompts;
 mod rollout;
 
@@ -26,6 +28,8 @@ use crate::workload::{Scenario, Workload};
 use control_traffic::ControlTraffic;
 pub(crate) use load::{DAY_S, MAX_BACKGROUND_SHARE};
 use load::{HistoryShares, MeshRates, NodeLoad, compute_history_shares, compute_node_loads};
+use phases::{PhaseTotals, sum_phases};
+use prompt_time::split_prompt_times;
 use prompts::{
     Percentiles, PromptTotals, format_prompt, iterate_measured_prompts, sum_prompts_by_tag,
 };
@@ -63,6 +67,7 @@ pub struct Report {
     pub prompts: BTreeMap<String, PromptTotals>,
     pub mesh: MeshTraffic,
     pub history: HistoryShares,
+    pub phases: Vec<PhaseTotals>,
     /// Of the last `rollout` event.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rollout: Option<RolloutTotals>,
@@ -131,6 +136,7 @@ impl Report {
                 control: ControlTraffic::new(evidence, first, last),
             },
             history,
+            phases: sum_phases(settings, evidence),
             rollout: RolloutTotals::new(evidence),
             node_peak_rss_mb: 0.0,
             emulator_lag: None,
@@ -146,10 +152,10 @@ impl Report {
     pub fn write_files(&self, evidence: &Evidence, output_directory: &Path) -> Result<()> {
         let [prompts_path, json_path, html_path] =
             RESULT_FILE_NAMES.map(|name| output_directory.join(name));
-        write_json_lines(
-            &prompts_path,
-            iterate_measured_prompts(evidence).map(format_prompt),
-        )?;
+        let times = split_prompt_times(evidence);
+        let rows = iterate_measured_prompts(evidence)
+            .map(|prompt| format_prompt(prompt, times.get(&prompt.line)));
+        write_json_lines(&prompts_path, rows)?;
         write_file(&json_path, serde_json::to_string_pretty(self)? + "\n")?;
         write_file(&html_path, html::render_page(self, evidence))
     }

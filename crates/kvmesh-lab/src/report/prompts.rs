@@ -6,6 +6,7 @@ use kvmesh_node::TokenSources;
 use serde::Serialize;
 use serde_json::{Value, json};
 
+use super::prompt_time::PromptTimes;
 use crate::evidence::{Evidence, PromptEvidence, PromptOutcome};
 
 #[derive(Debug, Default, Serialize)]
@@ -34,7 +35,7 @@ pub(super) fn iterate_measured_prompts(
     evidence.prompts.iter().filter(|prompt| prompt.is_measured)
 }
 
-pub(super) fn format_prompt(prompt: &PromptEvidence) -> Value {
+pub(super) fn format_prompt(prompt: &PromptEvidence, times: Option<&PromptTimes>) -> Value {
     let (status, ttft_s, is_identical, sources) = match &prompt.outcome {
         PromptOutcome::Answered {
             ttft_s,
@@ -63,6 +64,9 @@ pub(super) fn format_prompt(prompt: &PromptEvidence) -> Value {
         "at_s": prompt.at_s,
         "tag": prompt.tag,
     });
+    if let Some(times) = times {
+        row["times_s"] = json!(times);
+    }
     if let Some(name) = &prompt.request.template_name {
         row["template"] = name.as_str().into();
         row["template_version"] = prompt.template.template_version.into();

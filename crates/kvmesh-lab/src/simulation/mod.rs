@@ -10,10 +10,11 @@ mod progress;
 mod rollouts;
 
 use std::cell::RefCell;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
 use futures::future::try_join_all;
 use kvmesh_core::trace::Event;
@@ -29,7 +30,8 @@ use tokio::time::Instant;
 
 use crate::baselines::Baseline;
 use crate::cluster::{
-    Answer, ChatRequest, Cluster, ClusterSettings, JOIN_NODE, ModelVariant, QUEUE_CAPACITY,
+    Answer, ChatRequest, Cluster, ClusterSettings, Formation, JOIN_NODE, ModelVariant,
+    QUEUE_CAPACITY,
 };
 use crate::links::{
     TrafficCounters, convert_counters, convert_fault, create_link_config, get_packet_class,
@@ -60,6 +62,7 @@ pub struct SimulatedCluster {
     traces: RefCell<Vec<Vec<(Instant, Event)>>>,
     /// Those that were started during the history. `None` afterwards.
     waiting_baselines: RefCell<Option<Vec<Baseline>>>,
+    formation: RefCell<Option<Formation>>,
 }
 
 impl SimulatedCluster {
@@ -163,6 +166,7 @@ impl SimulatedCluster {
             nodes: RefCell::new(vec![None; node_count]),
             traces: RefCell::new(vec![Vec::new(); node_count]),
             waiting_baselines: RefCell::new(Some(Vec::new())),
+            formation: RefCell::default(),
         }
     }
 
@@ -186,7 +190,11 @@ impl SimulatedCluster {
 
     /// Starts all nodes, closes the invitation once they know each other, and lets them choose their neighbors.
     async fn commission_nodes(&self) -> Result<()> {
-        self.start_founding_nodes(INSTALLATION_INTERVAL).await?;
+        let joins = self.start_founding_nodes(INSTALLATION_INTERVAL).await?;
+        *self.formation.borrow_mut() = (joins.len() == self.count_nodes()).then(|| Formation {
+            joins,
+            mean_airtime_s: self.get_traffic().compute_mean_airtime_s(),
+        });
         try_join_all(
             self.settings
                 .list_join_nodes()
@@ -203,20 +211,25 @@ impl SimulatedCluster {
         Ok(())
     }
 
-    /// The zones form at the same time.
-    async fn start_founding_nodes(&self, start_interval: Duration) -> Result<()> {
+    /// The zones form at the same time. Returns the nodes' [`Formation::joins`].
+    async fn start_founding_nodes(&self, start_interval: Duration) -> Result<Vec<Range<Instant>>> {
         let start_mesh = async |nodes: &[usize]| {
+            let mut start_times = Vec::new();
             for &node in nodes {
+                start_times.push(Instant::now());
                 let next_start = tokio::time::sleep(start_interval);
                 self.start_node(node, ModelVariant::default()).await?;
                 next_start.await;
             }
-            self.wait_until_joined(nodes).await
+            let periods = start_times
+                .into_iter()
+                .zip(self.wait_until_joined(nodes).await?);
+            anyhow::Ok(Vec::from_iter(periods.map(|(start, end)| start..end)))
         };
         let meshes = self
             .founding_nodes
             .chunk_by(|left, right| self.settings.get_zone_nodes(*left).contains(right));
-        try_join_all(meshes.map(start_mesh)).await.map(drop)
+        Ok(try_join_all(meshes.map(start_mesh)).await?.concat())
     }
 
     /// Also names the first quorum set, as `kvmesh invite --close` does.
@@ -277,23 +290,27 @@ impl SimulatedCluster {
         futures::future::join_all(flushes).await;
     }
 
-    async fn wait_until_joined(&self, nodes: &[usize]) -> Result<()> {
+    /// Returns the time at which each of `nodes` knew all of them, to within a second.
+    async fn wait_until_joined(&self, nodes: &[usize]) -> Result<Vec<Instant>> {
         let node_count = nodes.len();
         let deadline = Instant::now() + JOIN_TIMEOUT;
-        for &index in nodes {
-            let node = self.get_node(index)?;
-            let count_members = || node.mesh().map_or(0, |mesh| mesh.get_members().len());
-            while count_members() < node_count {
-                if Instant::now() > deadline {
-                    bail!(
-                        "node {index} knows {} of {node_count} members after {JOIN_TIMEOUT:?}",
-                        count_members()
-                    );
-                }
-                tokio::time::sleep(Duration::from_secs(1)).await;
+        let mut join_times = vec![None; node_count];
+        loop {
+            let unjoined = (nodes.iter().zip(&mut join_times)).filter(|(_, time)| time.is_none());
+            for (&index, join_time) in unjoined {
+                let node = self.get_node(index)?;
+                let member_count = node.mesh().map_or(0, |mesh| mesh.get_members().len());
+                *join_time = (member_count >= node_count).then(Instant::now);
+                ensure!(
+                    join_time.is_some() || Instant::now() <= deadline,
+                    "node {index} knows {member_count} of {node_count} members after {JOIN_TIMEOUT:?}"
+                );
             }
+            if let Some(join_times) = join_times.iter().copied().collect() {
+                return Ok(join_times);
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
         }
-        Ok(())
     }
 
     pub async fn run_on_node<T: Send + 'static>(
@@ -461,6 +478,10 @@ impl Cluster for SimulatedCluster {
             traces[traced.node].push((self.site.epoch() + traced.time, traced.event));
         }
         Ok(std::mem::take(&mut traces[node]))
+    }
+
+    fn get_formation(&self) -> Option<Formation> {
+        self.formation.borrow().clone()
     }
 
     fn end_history(&self) {

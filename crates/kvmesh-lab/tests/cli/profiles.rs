@@ -63,6 +63,36 @@ fn profile_charges_prefill_flash_reads_imports_and_airtime() {
 }
 
 #[test]
+fn prompt_times_match_the_profile_and_add_up_to_the_ttft() {
+    let directory = tempfile::tempdir().unwrap();
+    assert_exit_code(&simulate_profile(directory.path(), 10_001), 0);
+    let prompts = std::fs::read_to_string(directory.path().join("prompts.jsonl")).unwrap();
+    let rows = Vec::from_iter((prompts.lines()).map(|line| line.parse::<Value>().unwrap()));
+    for row in &rows {
+        let times_s = row["times_s"].as_object().unwrap().values();
+        let total_s: f64 = times_s.filter_map(Value::as_f64).sum();
+        assert!(
+            (total_s - row["ttft_s"].as_f64().unwrap()).abs() < 0.002,
+            "{row}"
+        );
+    }
+    let (local_hit, fetch) = (&rows[2], &rows[3]);
+    for (row, activity, expected_s) in [
+        // The second block is read during the import of the first.
+        (local_hit, "flash_read", 256.0 * 10_001.0 / 10e6),
+        (local_hit, "import", 512.0 * 0.002),
+        (local_hit, "generation", 0.1),
+        (fetch, "import", 512.0 * 0.002),
+    ] {
+        let actual_s = row["times_s"][activity].as_f64().unwrap();
+        assert!(
+            (actual_s - expected_s).abs() < 0.01,
+            "{activity}: expected {expected_s} s in {row}"
+        );
+    }
+}
+
+#[test]
 fn invalid_profile_is_rejected_with_its_key() {
     let output = simulate_profile(tempfile::tempdir().unwrap().path(), 0);
     assert_exit_code(&output, 2);

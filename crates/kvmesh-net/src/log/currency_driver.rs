@@ -8,6 +8,7 @@ use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kvmesh_core::identity::NodeId;
+use kvmesh_core::trace::Event;
 use kvmesh_log::currency::{Currency, Read};
 use kvmesh_log::quorum::MIN_COPY_COUNT;
 use kvmesh_log::zones::is_zone_linked;
@@ -108,7 +109,14 @@ impl CurrencyDriver {
         let mut peers = outcome.peers.into_keys();
         let peer = peers.find(|id| *id != self.log.local_id());
         self.log.directory().record_quorum_read(peer);
-        monitor.update_tracker(|tracker, now| tracker.finish_read(read, now));
+        let has_become_current = monitor.update_tracker(|tracker, now| {
+            let was_current = tracker.currency() == Currency::Current;
+            tracker.finish_read(read, now);
+            !was_current && tracker.currency() == Currency::Current
+        });
+        if has_become_current {
+            (self.log.inner.platform.observer).record_event(Event::BecameCurrent);
+        }
     }
 
     /// Commands do not wait for a zone that is not linked, so its quorum may lack a confirmed change.

@@ -12,6 +12,7 @@ use kvmesh_core::eviction::compute_price;
 use kvmesh_core::key::{BLOCK_TOKENS, KeyHash};
 use kvmesh_core::placement::is_elected;
 use kvmesh_core::template::{Advertisement, TemplateText, TemplateVersion};
+use kvmesh_core::trace::{Event, PlannerActivity};
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -134,6 +135,8 @@ pub struct Replicator {
     advertisement_arrived: Notify,
     #[new(default)]
     write_forecast: Mutex<WriteForecast>,
+    #[new(default)]
+    activity: Mutex<Option<PlannerActivity>>,
 }
 
 struct Planner {
@@ -235,6 +238,12 @@ impl Replicator {
         delay
     }
 
+    fn report_activity(&self, activity: PlannerActivity) {
+        if self.activity.lock().replace(activity) != Some(activity) {
+            (self.env).record_event(Event::PlannerActivityChanged { activity });
+        }
+    }
+
     fn measure_debt(&self) -> Debt {
         Debt {
             time: Instant::now(),
@@ -294,6 +303,7 @@ impl Replicator {
                     .values()
                     .map(|candidate| candidate.get_start_time(&debt));
                 let deadline = due_times.fold(planner.review_time, Instant::min);
+                self.report_activity(planner.find_wait_cause(&debt));
                 tokio::select! {
                     biased;
                     () = self.advertisement_arrived.notified() => {}
@@ -578,6 +588,22 @@ impl Planner {
         }
     }
 
+    /// What delays the next copy.
+    fn find_wait_cause(&self, debt: &Debt) -> PlannerActivity {
+        let budgets = &self.replicator.budgets;
+        let candidates = self.candidates.values();
+        match candidates.min_by_key(|candidate| candidate.get_start_time(debt)) {
+            _ if !budgets.can_afford_copies(0.0) => PlannerActivity::ComputeBudget,
+            _ if !budgets.has_replica_budget() => PlannerActivity::WriteBudget,
+            Some(next) if next.get_start_time(debt) > next.due_time.max(debt.time) => {
+                PlannerActivity::AirtimeBudget
+            }
+            Some(_) => PlannerActivity::CopyDelay,
+            None if self.write_price > 0.0 => PlannerActivity::WriteBudget,
+            None => PlannerActivity::NoDemand,
+        }
+    }
+
     fn take_best_candidate(&mut self, debt: &Debt) -> Option<TemplateVersion> {
         let now = Instant::now();
         let (&version, _) = (self.candidates.iter())
@@ -600,6 +626,7 @@ impl Planner {
         let mut copy = evaluate_copy()?;
         let size_bytes = copy.token_count * replicator.env.model_info.state_bytes_per_token;
         if !{ (replicator.cache.lock_memory_tier()).has_staging_room(size_bytes) } {
+            replicator.report_activity(PlannerActivity::Flush);
             replicator.saver.flush_staged_blocks(true).await;
             // A neighbor may have saved a copy meanwhile.
             copy = evaluate_copy()?;
@@ -616,6 +643,7 @@ impl Planner {
                 .fits_member_share(member, &advertisement)
         }))
         .then_some(())?;
+        replicator.report_activity(PlannerActivity::TextDownload);
         let template = replicator
             .texts
             .obtain_advertised_template(&advertisement, attempt_count <= MAX_UPSTREAM_ATTEMPT_COUNT)
@@ -637,6 +665,7 @@ impl Planner {
             omitted_blocks: copy.omitted_blocks,
             ..BackgroundJob::new(Purpose::Replica, template.clone())
         };
+        replicator.report_activity(PlannerActivity::CopyJob);
         let used_time_s = replicator.work.run_background_job(job).await;
         let is_interrupted = replicator.env.policy.attests
             && !replicator.templates.library().has_certificate(version);

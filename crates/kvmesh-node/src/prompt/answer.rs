@@ -290,6 +290,7 @@ impl PromptRunner {
                 None => CompletionEvent::Token(generated.text),
             });
             if job.state.generated_tokens == 1 {
+                (self.env).record_event(job.monitor.create_first_token_event());
                 // Lets the first token leave before the export.
                 tokio::task::yield_now().await;
                 self.cache_prompt(sequence, job).await?;

@@ -11,7 +11,7 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::BlockId;
 use kvmesh_core::layout::{Layout, count_common_tokens};
 use kvmesh_core::template::TemplateVersion;
-use kvmesh_core::trace::Event;
+use kvmesh_core::trace::{Event, PromptActivity};
 use kvmesh_net::neighbors::LinkState;
 use kvmesh_platform::ReadPriority;
 use kvmesh_platform::lookup_scope::run_in_lookup;
@@ -25,6 +25,7 @@ use crate::demand::rendezvous::messages::Reply;
 use crate::environment::{Environment, Peers};
 use crate::policy::FetchMode;
 use crate::prompt::locator::HolderLocator;
+use crate::prompt::monitor::PromptMonitor;
 use crate::prompt::prefill::Prefiller;
 use crate::transfer::download::{Download, DownloadError};
 use crate::transfer::messages::STALL_TIMEOUT;
@@ -63,6 +64,7 @@ pub struct Fetch {
     pub version: Option<TemplateVersion>,
     pub buffer: Arc<ReorderBuffer>,
     pub submitted_at: Instant,
+    pub monitor: Arc<PromptMonitor>,
 }
 
 struct FetchSession<'a> {
@@ -72,6 +74,8 @@ struct FetchSession<'a> {
     /// The highest bytes per second from each holder. Its transfers to one prompt meet the same
     /// contention, so they count as one sample.
     peak_rates: BTreeMap<NodeId, f64>,
+    /// According to the last reply of a rendezvous box.
+    is_signature_pending: bool,
 }
 
 impl Drop for FetchSession<'_> {
@@ -93,6 +97,7 @@ impl Fetch {
             }
         }
         self.buffer.close();
+        (self.monitor).set_fetch_activity(PromptActivity::SharedPrefill);
     }
 
     async fn run_rounds(&self, peers: &Peers) {
@@ -108,6 +113,7 @@ impl Fetch {
                 is_overlapped,
             ),
             peak_rates: BTreeMap::new(),
+            is_signature_pending: false,
         };
         session.plan.lookup = self.lookup.clone();
         session.read_summaries();
@@ -268,13 +274,19 @@ impl FetchSession<'_> {
     /// Fetches from neighbors, and then from the distant holders that a rendezvous box names.
     async fn run_round(&mut self) {
         self.run_transfers().await;
+        let monitor = &self.fetch.monitor;
         if let Some(version) = self.fetch.version
             && self.update_plan().is_worth_lookup()
             && !self.fetch.buffer.is_full()
         {
+            monitor.set_fetch_activity(PromptActivity::Lookup);
             self.ask_rendezvous(version).await;
             self.run_transfers().await;
         }
+        monitor.set_fetch_activity(match self.is_signature_pending {
+            true => PromptActivity::Signatures,
+            false => PromptActivity::SharedPrefill,
+        });
     }
 
     async fn apply_locator(&mut self) {
@@ -340,6 +352,7 @@ impl FetchSession<'_> {
             else {
                 continue;
             };
+            self.is_signature_pending = hints.is_empty() && is_pending;
             // A marked text needs two signers. The next box would otherwise start only after this answer.
             if hints.is_empty()
                 && is_pending
@@ -376,9 +389,11 @@ impl FetchSession<'_> {
     async fn run_transfers(&mut self) {
         while let Some(transfer) = self.start_transfer() {
             let mut block_id = transfer.blocks[0].0;
+            (self.fetch.monitor).set_fetch_activity(PromptActivity::HolderWait);
             let Err(error) = self.run_transfer(&transfer, &mut block_id).await else {
                 continue;
             };
+            (self.fetch.monitor).set_fetch_activity(PromptActivity::HolderWait);
             if !self.record_error(&transfer, &block_id, error) {
                 continue;
             }
@@ -473,6 +488,7 @@ impl FetchSession<'_> {
         for (id, slice_indexes) in blocks {
             *block_id = *id;
             let header = download.read_header(id).await?;
+            (self.fetch.monitor).set_fetch_activity(PromptActivity::Transfer);
             let certificate = download.certificate.clone();
             let provenance =
                 fetcher

@@ -1,5 +1,6 @@
 //! A prompt's path, from its submission to its last token.
 
+mod activity;
 pub mod answer;
 pub mod fetch;
 pub mod locator;

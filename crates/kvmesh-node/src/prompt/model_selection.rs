@@ -7,9 +7,11 @@ use std::task::Poll;
 
 use kvmesh_clients::ProfileMatch;
 use kvmesh_core::template::normalize_text;
+use kvmesh_core::trace::Event;
 use kvmesh_engine::{Message, Prompt, Role};
 use kvmesh_net::log::names::{ListedName, SelectedName, TextUnavailable};
 use kvmesh_net::mesh::{Mesh, TextTimeout};
+use tokio::time::Instant;
 
 use super::request::{Completion, CompletionRequest, SubmitError};
 use crate::node::Node;
@@ -170,7 +172,13 @@ impl Node {
         let mut wait = pin!(self.wait_for_model_and_profiles(name, has_tools));
         let (early_submission, is_template_current) = match futures::poll!(&mut wait) {
             Poll::Ready(result) => (None, result),
-            Poll::Pending => futures::join!(self.submit_early(name, &request), wait),
+            Poll::Pending => {
+                let start_time = Instant::now();
+                let results = futures::join!(self.submit_early(name, &request), wait);
+                let duration_s = start_time.elapsed().as_secs_f64();
+                self.record_event(Event::TemplateAwaited { duration_s });
+                results
+            }
         };
         let mut model = self.resolve_model(name, is_template_current?).await?;
         let request = model.apply_template(self.templates(), request)?;

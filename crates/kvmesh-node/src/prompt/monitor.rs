@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use kvmesh_core::trace::{Event, PromptActivity};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
+
+use super::activity::ActivityTimer;
 
 /// What a client is waiting for. Status reports encode the variant's index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,14 +29,14 @@ pub enum WaitCause {
 }
 
 /// Attributes the elapsed time to one cause after another.
-pub struct CauseTimer {
-    cause: WaitCause,
+pub struct CauseTimer<Cause = WaitCause> {
+    cause: Cause,
     start_time: Instant,
-    earlier_durations: BTreeMap<WaitCause, Duration>,
+    earlier_durations: BTreeMap<Cause, Duration>,
 }
 
-impl CauseTimer {
-    pub fn new(cause: WaitCause) -> Self {
+impl<Cause: Copy + Ord> CauseTimer<Cause> {
+    pub fn new(cause: Cause) -> Self {
         Self {
             cause,
             start_time: Instant::now(),
@@ -41,22 +44,27 @@ impl CauseTimer {
         }
     }
 
-    pub fn set_cause(&mut self, cause: WaitCause) {
+    pub fn set_cause(&mut self, cause: Cause) {
         *self.earlier_durations.entry(self.cause).or_default() += self.start_time.elapsed();
         (self.cause, self.start_time) = (cause, Instant::now());
     }
 
-    pub fn cause(&self) -> WaitCause {
+    pub fn cause(&self) -> Cause {
         self.cause
     }
 
+    /// Includes the current cause.
+    pub fn sum_durations(&self) -> BTreeMap<Cause, Duration> {
+        let mut durations = self.earlier_durations.clone();
+        *durations.entry(self.cause).or_default() += self.start_time.elapsed();
+        durations
+    }
+
     /// Returns the longest total duration of one cause, and that cause.
-    pub fn find_main_cause(&self) -> (Duration, WaitCause) {
-        let earlier_duration = self.earlier_durations.get(&self.cause).copied();
-        let duration = earlier_duration.unwrap_or_default() + self.start_time.elapsed();
-        (self.earlier_durations.iter())
-            .map(|(cause, duration)| (*duration, *cause))
-            .fold((duration, self.cause), Ord::max)
+    pub fn find_main_cause(&self) -> (Duration, Cause) {
+        (self.sum_durations().into_iter())
+            .map(|(cause, duration)| (duration, cause))
+            .fold((Duration::ZERO, self.cause), Ord::max)
     }
 }
 
@@ -76,6 +84,7 @@ pub struct PromptMonitor {
     shared_tokens: usize,
     prefill_tokens_per_s: f64,
     state: Mutex<MonitorState>,
+    activities: Mutex<ActivityTimer>,
 }
 
 struct MonitorState {
@@ -101,11 +110,34 @@ impl PromptMonitor {
                 step: 0..0,
                 saved_time_s: None,
             }),
+            activities: Mutex::new(ActivityTimer::new()),
         }
     }
 
     pub(crate) fn set_cause(&self, cause: WaitCause) {
         self.state.lock().timer.set_cause(cause);
+        self.set_engine_activity(match cause {
+            WaitCause::Queue => PromptActivity::Queue,
+            WaitCause::Template => PromptActivity::SharedPrefill,
+            WaitCause::PrivateText => PromptActivity::PrivatePrefill,
+            WaitCause::Generation => PromptActivity::Generation,
+            WaitCause::Request | WaitCause::Sync | WaitCause::Import => PromptActivity::Other,
+        });
+    }
+
+    pub(crate) fn set_engine_activity(&self, activity: PromptActivity) {
+        self.activities.lock().set_engine_activity(activity);
+    }
+
+    pub(crate) fn set_fetch_activity(&self, activity: PromptActivity) {
+        self.activities.lock().set_fetch_activity(activity);
+    }
+
+    pub(crate) fn create_first_token_event(&self) -> Event {
+        Event::FirstTokenGenerated {
+            prompt_tokens: self.prompt_tokens,
+            durations_s: self.activities.lock().list_durations_s(),
+        }
     }
 
     pub(crate) fn start_run(&self) {

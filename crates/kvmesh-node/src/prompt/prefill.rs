@@ -10,7 +10,7 @@ use kvmesh_core::attestation::Provenance;
 use kvmesh_core::block::{SLICE_TOKENS, VerifiedBlock, VerifiedSlice};
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, Scope};
 use kvmesh_core::layout::{Boundaries, Layout};
-use kvmesh_core::trace::{Event, LookupId};
+use kvmesh_core::trace::{Event, LookupId, PromptActivity};
 use kvmesh_engine::{EngineError, Sampling};
 use kvmesh_platform::{DiskDeferral, ReadPriority};
 use parking_lot::Mutex;
@@ -45,6 +45,12 @@ impl<'a> Goal<'a> {
         match self {
             Self::Prompt(goal) => Some(goal),
             Self::Template | Self::Prefix => None,
+        }
+    }
+
+    fn set_activity(self, activity: PromptActivity) {
+        if let Self::Prompt(goal) = self {
+            goal.monitor.set_engine_activity(activity);
         }
     }
 
@@ -252,7 +258,9 @@ impl<'a> Prefill<'a> {
         }));
         let (prefiller, layout, interrupt) = (self.prefiller, self.layout, self.interrupt);
         let import_limit = self.get_import_limit().min(end);
+        self.goal.set_activity(PromptActivity::Import);
         let mut has_imported = self.append_decoded_blocks(import_limit).await?;
+        self.goal.set_activity(PromptActivity::FlashRead);
         let marked_layout = self.marked_layout.clone();
         let priority = match self.goal.as_prompt() {
             Some(_) => ReadPriority::Prompt,
@@ -294,15 +302,20 @@ impl<'a> Prefill<'a> {
             let (position, started_at) = (self.get_position(), Instant::now());
             let slices = &cached.slices()[position % BLOCK_TOKENS / SLICE_TOKENS..];
             // Flash reads the next block while the engine decodes this one.
-            let (token_count, next_read) = futures::join!(
-                self.import_slices(layout.tokens(), slices, cached.provenance()),
-                read_block(cached.id().token_range().end),
-            );
+            let import = async {
+                let result =
+                    (self.import_slices(layout.tokens(), slices, cached.provenance())).await;
+                self.goal.set_activity(PromptActivity::FlashRead);
+                result
+            };
+            let (token_count, next_read) =
+                futures::join!(import, read_block(cached.id().token_range().end));
             self.sources.local_tokens += token_count?;
             self.pad_saved_time(cached.id(), position, started_at);
             (read, has_imported) = (next_read, true);
         }
         self.read_timeout = *read_timeout.lock();
+        self.goal.set_activity(PromptActivity::Other);
         Ok(has_imported)
     }
 
@@ -324,7 +337,9 @@ impl<'a> Prefill<'a> {
             .cache
             .read_cached_block(&similar.id, ReadPriority::Prompt);
         let read = async { self.interrupt.run_until_cancelled(read).await? };
+        self.goal.set_activity(PromptActivity::FlashRead);
         let block = read_within_timeout(&read_timeout, read).await;
+        self.goal.set_activity(PromptActivity::Other);
         self.read_timeout = read_timeout.into_inner();
         if let Some(block) = block {
             let start = similar.id.token_range().start;
@@ -411,7 +426,10 @@ impl<'a> Prefill<'a> {
     ) -> Result<usize, EngineError> {
         let position = self.get_position();
         let started_at = tokio::time::Instant::now();
-        if let Err(error) = self.sequence.import(tokens, slices, provenance).await {
+        self.goal.set_activity(PromptActivity::Import);
+        let result = self.sequence.import(tokens, slices, provenance).await;
+        self.goal.set_activity(PromptActivity::Other);
+        if let Err(error) = result {
             tracing::warn!("cannot import state at token {position}; recomputing: {error}");
             (self.has_import_failed, self.sources) = (true, TokenSources::default());
             self.sequence.erase_state().await?;

@@ -75,6 +75,7 @@ impl Submitter {
                 max_buffered_bytes,
             )),
             submitted_at,
+            monitor: monitor.clone(),
         };
         // A report at the first token would tell, by its time, how many of the tools were prepared.
         let has_tools = matches!(&request.prompt, Prompt::Chat { tools, .. } if !tools.is_empty());

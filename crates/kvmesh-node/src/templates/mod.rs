@@ -98,6 +98,9 @@ impl TemplateRegistry {
             for is_staged in [false, true] {
                 let text =
                     template.and_then(|template| self.tokenize_published_text(template, is_staged));
+                if let Some(text) = text.as_ref().filter(|_| !is_staged) {
+                    self.env.record_event(text.create_load_event());
+                }
                 let (mut published, text_name) = (self.published.lock(), (is_staged, name.clone()));
                 if text.is_some() || published.get(&text_name).is_some() {
                     self.changed_names.lock().insert(name.clone());

@@ -8,6 +8,7 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId, BlockKey, KeyHash};
 use kvmesh_core::template::{TemplateId, TemplateVersion};
+use kvmesh_core::trace::Event;
 use rustc_hash::FxHashMap;
 
 /// The text in effect, or the staged text, of one published template.
@@ -28,6 +29,15 @@ pub struct PublishedText {
 impl PublishedText {
     pub fn get_last_block(&self) -> &BlockId {
         &self.blocks[self.blocks.len() - 1]
+    }
+
+    pub fn create_load_event(&self) -> Event {
+        Event::PublishedTextLoaded {
+            name: self.name.clone(),
+            version: self.version,
+            token_count: self.get_last_block().token_range().end,
+            last_key: self.get_last_block().key,
+        }
     }
 
     pub fn get_version(&self) -> TemplateVersion {

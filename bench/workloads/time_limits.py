@@ -1,0 +1,45 @@
+"""The least TTFT of a run's prompts on its modelled hardware. See journal/where-the-time-goes.md."""
+
+from collections import Counter
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from bench.workloads.records import Record
+from bench.workloads.ttft_model import DECODE_S_PER_TOKEN, PREFILL_S_PER_TOKEN, estimate_ttft
+
+
+@dataclass(frozen=True)
+class Limit:
+    ideal_s: float
+    # No queue, and the least time to compute the new tokens and to restore the others from flash.
+    hardware_s: float
+
+
+def compute_limits(records: Sequence[Record], profile: Record | None) -> dict[int, Limit]:
+    """Return the limits by record index. An idle engine holds the most common first text, which costs no restore."""
+    profile = profile or {}
+    prefill_s_per_token = 1 / profile["prefill_tokens_per_s"] if profile else PREFILL_S_PER_TOKEN
+    read_rate = profile.get("flash_read_bytes_per_s")
+    read_s_per_token = profile["state_bytes_per_token"] / read_rate if read_rate else 0
+    # Reads overlap with decoding.
+    restore_s_per_token = max(read_s_per_token, profile.get("import_s_per_token", 0))
+    token_counts = {record["id"]: record["tokens"] for record in records if record["type"] == "text"}
+    ideal_ttfts = estimate_ttft(records, "ideal", prefill_s_per_token)
+    floor_ttfts = estimate_ttft(records, "floor", prefill_s_per_token)
+    first_texts = Counter(text_id for index in ideal_ttfts for text_id in records[index]["instructions"][:1])
+    resident_texts = [text_id for text_id, _ in first_texts.most_common(1)]
+    limits: dict[int, Limit] = {}
+    conversations: set[str] = set()
+    for index, ideal_s in ideal_ttfts.items():
+        prompt, floor_s = records[index], floor_ttfts.get(index, ideal_s)
+        text_ids = (
+            prompt["instructions"][1:] if prompt["instructions"][:1] == resident_texts else prompt["instructions"]
+        )
+        token_count = sum(token_counts[text_id] for text_id in text_ids) + prompt.get("private_tokens", 0)
+        # A text is computed at its first use. The engine holds a conversation's last turn.
+        computed_count = (floor_s - DECODE_S_PER_TOKEN) / prefill_s_per_token - prompt["user_tokens"]
+        restored_count = 0 if prompt.get("conversation") in conversations else max(0, token_count - computed_count)
+        if "conversation" in prompt:
+            conversations.add(prompt["conversation"])
+        limits[index] = Limit(ideal_s, floor_s + restored_count * restore_s_per_token)
+    return limits
