@@ -23,9 +23,9 @@ and strangers in the quorum could block their own expulsion ([S161](bugs/S161-st
 
 A closure of 0.4.0 to 0.7.0 is imported like a template, with its record as the blob. That blob passes the gate. Of the two copies that 0.5.0 to 0.7.0 signed, one is imported.
 
-If 0.6.0 or earlier signed one of several closures, the first command reads the quorum and two member lists, and signs the closures again without the boxes that are neither listed nor revoked.
+If 0.6.0 or earlier signed one of several closures, a command reads the member lists, and signs the closures again without the boxes that are neither listed nor revoked.
 That happens once, so a later command through a box that lacks members expels nobody. It is skipped while at least half of the boxes are unlisted.
-An honest box that all three lists lack at that moment needs a new invitation.
+At first it read only three lists, which [expelled an honest box](bugs/L270-review-expels-an-absent-box.md).
 
 ## Cost
 

@@ -28,7 +28,7 @@ A closure names only the boxes that stay, so the operator's records are byte for
 X can present its record under A, which is also the same. A box that lacks the evidence therefore has equal inputs in 1 and 2, for ever, and refusing X would expel every box of 1.
 The operator's computer drops X from its list of known members at its next command.
 
-**Final fix.** The two buildings differ in their member lists: X is listed in 1, and in 2 it is admitted, unrevoked and absent. So the first command after the upgrade
+**Final fix.** The two buildings differ in their member lists: X is listed in 1, and in 2 it is admitted, unrevoked and absent. So the first command that reaches nine in ten members
 [signs the closures again](../roster.md#old-closures) without such boxes. `expulsion_by_an_earlier_release_holds_on_a_blank_box_after_a_command` was the expected failure, and has the same body.
 A box that has returned before that command is listed like any other, and the upgrade steps tell the operator to revoke it.
 

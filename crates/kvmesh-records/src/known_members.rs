@@ -37,6 +37,11 @@ impl KnownMembers {
         self.check_listed(view, |other| other == invitation)
     }
 
+    /// Call before the review of old closures. Fails if that would expel a known box.
+    pub fn check_all_listed(&self, view: &MeshView) -> Result<(), MeshError> {
+        self.check_listed(view, |invitation| view.is_invitation_closed(invitation))
+    }
+
     fn check_listed(
         &self,
         view: &MeshView,

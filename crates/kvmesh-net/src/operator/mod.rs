@@ -18,7 +18,7 @@ use kvmesh_log::client_profiles::sign_profile;
 use kvmesh_log::rollouts::{Rollout, RolloutKind, sign_rollout};
 use kvmesh_log::templates::{EditBase, EditRequest, TemplateEdit, sign_edit};
 use kvmesh_log::zones::list_zones;
-use kvmesh_records::MeshView;
+use kvmesh_records::{KnownMembers, MeshView};
 use parking_lot::Mutex;
 
 use crate::log::QUORUM_TIMEOUT;
@@ -43,6 +43,8 @@ pub struct Operator {
     edit_count: Arc<AtomicU64>,
     /// By template, in a site with zones: the last edit, if a zone has yet to confirm it.
     unconfirmed_edits: Arc<Mutex<BTreeMap<String, (TemplateEdit, Change)>>>,
+    /// The review of old closures expels none of these.
+    pub known_members: Arc<KnownMembers>,
 }
 
 impl Deref for Operator {
@@ -66,6 +68,7 @@ impl Operator {
             signer: kvmesh_records::Operator::new(key_pair),
             edit_count: Arc::default(),
             unconfirmed_edits: Arc::default(),
+            known_members: Arc::default(),
         }
     }
 

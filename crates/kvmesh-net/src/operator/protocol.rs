@@ -84,6 +84,8 @@ pub enum Request {
     ViewStatus(Bytes),
     /// Is answered with [`Response::ContextSizes`], for the box's own zone.
     GetContextSizes,
+    /// Merges the member list with that of nine in ten members.
+    ReadAllMembers,
 }
 
 /// Boxes with one context size.

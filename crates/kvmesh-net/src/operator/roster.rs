@@ -118,12 +118,26 @@ impl Operator {
     }
 
     /// Signs the closures of releases up to 0.6.0 again, without the boxes that another has expelled.
+    /// An expulsion is permanent, so it waits while this computer or any responsive member knows the box.
     pub(super) async fn review_roster(
         &self,
         target: &impl ChangeTarget,
     ) -> Result<(), ChangeError> {
+        let mut view = self.read_members(target).await?;
+        let lists = view.records.roster().admitted_boxes();
+        let expels_box = |(invitation, ids): &(_, Vec<_>)| ids.len() < lists[invitation].len();
+        if plan_review(&view).iter().any(expels_box) {
+            match target.send_request(Request::ReadAllMembers).await {
+                Err(ChangeError::NoQuorum(_)) => return Ok(()),
+                result => result?,
+            };
+            view = fetch_snapshot(target).await?.members_view;
+            if self.known_members.check_all_listed(&view).is_err() {
+                return Ok(());
+            }
+        }
         let mut change = Change::default();
-        for (invitation, ids) in plan_review(&self.read_members(target).await?) {
+        for (invitation, ids) in plan_review(&view) {
             change
                 .entries
                 .extend(self.sign_prefixes(invitation, ids)?.entries);

@@ -8,7 +8,8 @@ use kvmesh_log::roster;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_net::operator::fetch_snapshot;
 use kvmesh_records::{
-    Header, Record, RecordKey, Topic, Urgency, commit_record_file, derive_slot, format_segment_path,
+    Header, KnownMembers, Record, RecordKey, Topic, Urgency, commit_record_file, derive_slot,
+    format_segment_path,
 };
 use kvmesh_sim::{LinkConfig, run_simulation};
 
@@ -110,6 +111,65 @@ fn old_card_serves_no_text_to_a_box_that_a_missed_closure_expelled() {
         sleep_seconds(60).await;
         assert!(!has_template_text(&cluster.meshes[STRANGER], "secret"));
     });
+}
+
+/// Closes two invitations as 0.6.0 did, and starts the boxes `..3` on cards from before the last box
+/// joined. Those get the closures but no record of that box, and all other boxes are off.
+async fn start_three_boxes_without_the_last(box_count: usize) -> Cluster {
+    let last_index = box_count - 1;
+    let mut cluster = Cluster::start(LinkConfig::flat(box_count), last_index).await;
+    sleep_seconds(30).await;
+    let backups = [0, 1, 2].map(|index| cluster.network.get_disk(index).copy_files(""));
+    cluster.start_box(last_index).await;
+    sleep_seconds(60).await;
+    let ids = Vec::from_iter((0..box_count).map(|index| cluster.get_id(index)));
+    let other_invitation = cluster.operator.create_invitation([4; 32]);
+    let closures = [
+        sign_old_closure(&cluster, cluster.invitation.id(), &ids, 1),
+        sign_old_closure(&cluster, other_invitation.id(), &[], 1),
+    ];
+    let view = fetch_snapshot(&cluster.meshes[0]).await.unwrap();
+    cluster.kill_boxes(&Vec::from_iter(0..box_count));
+    for (index, backup) in backups.into_iter().enumerate() {
+        let disk = cluster.network.get_disk(index);
+        disk.delete_files("");
+        for (path, content) in backup {
+            disk.set_file(&path, content);
+        }
+        let result = commit_record_file(&disk, &format_segment_path(100), &closures).await;
+        result.unwrap();
+    }
+    cluster.start_boxes(&[0, 1, 2]).await;
+    sleep_seconds(30).await;
+    // In a larger mesh, the command runs on a computer that has seen no member.
+    if box_count == 4 {
+        let mut known_members = KnownMembers::default();
+        known_members.update(&view.members_view);
+        cluster.operator.known_members = known_members.into();
+    }
+    cluster
+}
+
+/// Bug L270. Among four boxes only the operator's computer knows the last, and among five only a
+/// box that is off.
+#[test]
+fn review_of_old_closures_keeps_a_box_that_three_boxes_lack() {
+    for box_count in [5, 4] {
+        run_simulation(async move {
+            let mut cluster = start_three_boxes_without_the_last(box_count).await;
+            assert_eq!(cluster.meshes[0].get_members().len(), box_count - 1);
+            cluster.publish_template(0, "first").await.unwrap();
+
+            cluster.start_boxes(&Vec::from_iter(3..box_count)).await;
+            sleep_seconds(120).await;
+            cluster.publish_template(0, "second").await.unwrap();
+            sleep_seconds(60).await;
+            for mesh in &cluster.meshes {
+                assert_eq!(mesh.get_members().len(), box_count);
+                assert_eq!(count_closures(mesh), 4, "box_count is {box_count}");
+            }
+        });
+    }
 }
 
 /// Bug S161. With 7 strangers the others can still be read, and with 11 they cannot.

@@ -66,7 +66,6 @@ pub struct OperatorSession {
     /// The entries of the box and of this computer, when the session opened.
     pub register: Register,
     replica: Replica,
-    known_members: KnownMembers,
     /// The records that the box lacks. They precede each change, so that no revoked box receives or confirms it.
     missing_revocations: Vec<u8>,
     /// Those that a release up to 0.7.0 has saved on this computer.
@@ -121,7 +120,6 @@ impl OperatorSession {
             journal,
             members_view: snapshot.members_view,
             register: snapshot.register,
-            known_members: KnownMembers::default(),
             missing_revocations: Vec::new(),
             old_closures: Change::default(),
             options: options.clone(),
@@ -183,8 +181,9 @@ impl OperatorSession {
             "the box lists only {} of the building's boxes, and this computer has seen no member list, so the box may have a new or old card; {LOST_MEMBERS_ADVICE}",
             view.get_members().len()
         );
-        self.known_members = known_members.unwrap_or_default();
-        self.known_members.check_quorum(view).map_err(add_advice)?;
+        let known_members = known_members.unwrap_or_default();
+        known_members.check_quorum(view).map_err(add_advice)?;
+        self.operator.known_members = known_members.into();
         record_members(journal, view);
         Ok(())
     }
@@ -208,7 +207,8 @@ impl OperatorSession {
 
     /// Fails if closing `invitation` would expel a box that this computer has seen.
     pub fn check_closure(&self, invitation: &PublicKey) -> anyhow::Result<()> {
-        self.known_members
+        self.operator
+            .known_members
             .check_closure(&self.members_view, invitation)
             .map_err(add_advice)
     }

@@ -1,8 +1,10 @@
 //! Answers the requests of the operator's commands.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::quorum::{ActiveSets, Goal, MAX_SET_SIZE, MIN_COPY_COUNT, NoQuorum, QuorumSet};
 use kvmesh_log::templates::EditBase;
@@ -17,6 +19,8 @@ use crate::operator::{ChangeError, ChangeTarget, MAX_PROBED_BOX_COUNT, Request, 
 
 /// Covers ten attempts. A member that misses them is replaced, which costs ten packets per box.
 const PROBE_TIMEOUT: Duration = Duration::from_millis(3500);
+/// The timeouts of 150 silent members then end within [`QUORUM_TIMEOUT`].
+const MAX_CONCURRENT_SYNC_COUNT: usize = 64;
 
 impl ChangeTarget for Mesh {
     async fn send_request(&self, request: Request) -> Result<Response, ChangeError> {
@@ -43,6 +47,12 @@ impl ChangeTarget for Mesh {
                 check_length("excluded_ids", &excluded_ids, MAX_PROBED_BOX_COUNT)?;
                 self.read_for_command(timeout.min(QUORUM_TIMEOUT), &excluded_ids)
                     .await?;
+            }
+            Request::ReadAllMembers => {
+                let result = timeout(QUORUM_TIMEOUT, self.sync_all_member_lists()).await;
+                result.ok().flatten().ok_or_else(|| {
+                    ChangeError::NoQuorum("more than a tenth of the members are silent".into())
+                })?;
             }
             Request::Restore(change) => {
                 let change = change
@@ -195,6 +205,28 @@ impl Mesh {
             Some(PeerState::default())
         };
         self.log().reach_quorum(options, sync_with).await.map(drop)
+    }
+
+    /// Also asks the members that it discovers. Returns `None` once more than a tenth are silent.
+    async fn sync_all_member_lists(&self) -> Option<()> {
+        let (mut asked_ids, mut silent_count) = (BTreeSet::from([self.local_id()]), 0);
+        let mut syncs = FuturesUnordered::new();
+        loop {
+            let (members, comparer) = (self.get_members(), &self.inner.comparer);
+            let new_members = members.iter().filter(|member| asked_ids.insert(member.id));
+            for member in new_members.take(MAX_CONCURRENT_SYNC_COUNT - syncs.len()) {
+                syncs.push(comparer.sync_with_peer(
+                    member.id,
+                    SetKind::Members,
+                    RetryPolicy::QUORUM,
+                ));
+            }
+            let Some(result) = syncs.next().await else {
+                return Some(());
+            };
+            silent_count += usize::from(result.is_none());
+            (silent_count <= members.len() / 10).then_some(())?;
+        }
     }
 
     async fn read_revocations(&self, peer: NodeId) -> Option<()> {
