@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::blob::{BlobRef, MAX_BLOB_BYTES};
 use crate::id::{EntryId, NameHash};
-use crate::values::{NameCheckpoint, Note, Rollout, RolloutKind, Zone};
+use crate::values::{DeferredRevocation, NameCheckpoint, Note, Rollout, RolloutKind, Zone};
 
 /// Of each list in an entry.
 pub const MAX_LIST_LENGTH: usize = 256;
@@ -55,6 +55,8 @@ pub enum Key {
     Roster(PublicKey),
     /// The model or the settings of every box.
     Rollout(RolloutKind),
+    /// The revocation of this box, which was signed while its zone was unreachable.
+    DeferredRevocation(ZoneId, NodeId),
 }
 
 impl Key {
@@ -66,6 +68,7 @@ impl Key {
             | Self::TemplateNote(_)
             | Self::ClientProfile(_)
             | Self::Rollout(_)
+            | Self::DeferredRevocation(..)
             | Self::Zone(_) => true,
             Self::Quorum(_)
             | Self::Roster(_)
@@ -109,6 +112,7 @@ impl Key {
             | Self::Roster(_)
             | Self::Zone(_)
             | Self::Rollout(_)
+            | Self::DeferredRevocation(..)
             | Self::KeptNames(_)
             | Self::TemplateNote(_)
             | Self::NameCheckpoint(_) => None,
@@ -143,6 +147,7 @@ pub enum Value {
     /// The boxes that a closed invitation admits, in ascending order.
     Roster(Arc<[IdPrefix]>),
     Rollout(Box<Rollout>),
+    DeferredRevocation(Box<DeferredRevocation>),
 }
 
 /// A quorum set is replaced in two steps.
@@ -204,6 +209,7 @@ impl EntryBody {
             }
             (key, Value::Removed) if key.get_name_hash().is_some() => 0,
             (Key::StagedTemplate(_), Value::StagingEnd) => 0,
+            (Key::DeferredRevocation(..), Value::DeferredRevocation(_)) => 0,
             (Key::TemplateNote(_), Value::Note(_)) | (Key::Zone(_), Value::Removed) => 0,
             (Key::Zone(id), Value::Zone(zone)) => zone.validate(*id).map(|()| 0)?,
             (Key::Rollout(kind), Value::Rollout(rollout)) => rollout.validate(*kind).map(|()| 0)?,

@@ -117,3 +117,12 @@ pub struct Rollout {
     /// Replaces the default share of the airtime for the files.
     pub airtime_percent: Option<u8>,
 }
+
+/// What the boxes of one zone store when a gateway brings it. The operator has signed both parts.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeferredRevocation {
+    /// The encoded revocation.
+    pub record: bytes::Bytes,
+    /// The encoded entry of [`crate::Key::KeptNames`].
+    pub kept_names: bytes::Bytes,
+}

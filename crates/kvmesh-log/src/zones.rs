@@ -9,7 +9,7 @@ use kvmesh_core::identity::{KeyPair, NodeId, PublicKey};
 use kvmesh_records::Member;
 use serde::{Deserialize, Serialize};
 
-pub use crate::values::{GatewayListing, Zone};
+pub use crate::values::{DeferredRevocation, GatewayListing, Zone};
 use crate::{BlobRef, Entry, EntryBody, EntryError, EntryId, Key, Register, Value, ZoneId};
 
 pub const MAX_ZONE_COUNT: usize = 64;
@@ -43,6 +43,19 @@ impl Zone {
             gateway.id.take_if(|id| merged.excluded_ids.contains(id));
         }
         Some(merged)
+    }
+
+    /// Returns the gateways and exclusions that the removed zone `id` had last. It has missed changes,
+    /// so it is not linked, and its invitations may have been closed since.
+    pub fn from_removed(register: &Register, id: ZoneId) -> Option<Self> {
+        let entries = register.list_entries(&Key::Zone(id)).iter();
+        let listings = entries.filter(|entry| entry.body().value != Value::Removed);
+        let last_listing = listings.max_by_key(|entry| entry.body().version)?;
+        Some(Self {
+            is_linked: false,
+            invitations: Vec::new(),
+            ..Self::from_register(&Register::from_iter([last_listing.clone()]), id)?
+        })
     }
 
     pub fn iter_gateway_ids(&self) -> impl Iterator<Item = NodeId> {
@@ -178,6 +191,41 @@ pub fn sign_zone(
         nonce: [0; 16],
     };
     Entry::sign(&key_pair.public_key(), key_pair, body)
+}
+
+/// Signs the entry that carries the `revocation` of the box `id` to its `zone`.
+pub fn sign_deferred_revocation(
+    key_pair: &KeyPair,
+    zone: ZoneId,
+    id: NodeId,
+    revocation: DeferredRevocation,
+) -> Result<Arc<Entry>, EntryError> {
+    let body = EntryBody {
+        key: Key::DeferredRevocation(zone, id),
+        value: Value::DeferredRevocation(revocation.into()),
+        version: 1,
+        supersedes: Vec::new(),
+        issued_unix_ms: 0,
+        nonce: [0; 16],
+    };
+    Entry::sign(&key_pair.public_key(), key_pair, body)
+}
+
+/// Returns those for the boxes of `zone`.
+pub fn list_deferred_revocations(
+    register: &Register,
+    zone: ZoneId,
+) -> Vec<(NodeId, DeferredRevocation)> {
+    let create_key = |byte| Key::DeferredRevocation(zone, PublicKey([byte; 32]));
+    let keys = register.iter_keys(create_key(0)..=create_key(u8::MAX));
+    keys.flat_map(|key| register.list_heads(key))
+        .filter_map(|entry| match (entry.body().key, &entry.body().value) {
+            (Key::DeferredRevocation(_, id), Value::DeferredRevocation(revocation)) => {
+                Some((id, (**revocation).clone()))
+            }
+            _ => None,
+        })
+        .collect()
 }
 
 /// What a replica has of the entries that pass between zones.

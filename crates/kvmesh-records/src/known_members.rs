@@ -22,6 +22,10 @@ impl KnownMembers {
         (self.0).extend(members.map(|member| (member.id, member.invitation)));
     }
 
+    pub fn iter_ids(&self) -> impl Iterator<Item = NodeId> {
+        self.0.keys().copied()
+    }
+
     /// Call before any change through the box of `view`. Fails if that box would take fewer copies
     /// for a quorum than the mesh can hold, or lacks most known boxes, as one in a separate mesh does.
     pub fn check_quorum(&self, view: &MeshView) -> Result<(), MeshError> {

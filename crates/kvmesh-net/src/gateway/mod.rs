@@ -11,16 +11,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kvmesh_log::ZoneId;
-use kvmesh_log::zones::{Zone, list_zones};
+use kvmesh_log::zones::{Zone, list_deferred_revocations, list_zones};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::mesh::Mesh;
+use crate::operator::{ChangeTarget, Request};
 pub(crate) use peers::ZoneBoundary;
 
 const STATUS_QUEUE_CAPACITY: usize = 16;
 
-/// The payload of a [`crate::operator::Request::ViewStatus`], and the sender of its response.
+/// The payload of a [`Request::ViewStatus`], and the sender of its response.
 pub type StatusRequest = (Bytes, oneshot::Sender<Bytes>);
 
 pub(crate) struct GatewayState {
@@ -47,7 +48,28 @@ impl Gateway {
     /// Every box serves requests, because a new gateway learns only from them that it is one.
     pub(crate) fn start(self, platform: &kvmesh_platform::Platform) {
         platform.spawn(self.clone().serve_streams());
+        platform.spawn(self.clone().apply_deferred_revocations());
         platform.spawn(self.run_exchanges(platform.clone()));
+    }
+
+    /// Runs on every box, because the gateway that brings a revocation may fail, or be the revoked box.
+    async fn apply_deferred_revocations(self) {
+        let (log, zone) = (self.mesh.log(), self.get_local_zone_id());
+        let mut changes = log.subscribe();
+        loop {
+            let revocations = log.read(|register| list_deferred_revocations(register, zone));
+            for (id, revocation) in revocations {
+                if !self.mesh.is_revoked(&id)
+                    && let Err(error) = self
+                        .mesh
+                        .send_request(Request::Restore(revocation.into()))
+                        .await
+                {
+                    tracing::warn!(%error, ?id, "cannot store a deferred revocation");
+                }
+            }
+            _ = changes.changed().await;
+        }
     }
 
     /// Returns the site's zones in name order, or nothing for a site that never had a second.

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_log::templates::EditBase;
+use kvmesh_log::zones::DeferredRevocation;
 use kvmesh_log::{BlobRef, Change, Entry, EntryError, EntryId, ZoneId};
 use serde::{Deserialize, Serialize};
 
@@ -139,6 +140,16 @@ impl From<&Change> for EncodedChange {
             records: change.records.clone(),
             entries: entries.map(|entry| entry.encoded().clone()).collect(),
             blobs: change.blobs.clone(),
+        }
+    }
+}
+
+impl From<DeferredRevocation> for EncodedChange {
+    fn from(revocation: DeferredRevocation) -> Self {
+        Self {
+            records: revocation.record.into(),
+            entries: vec![revocation.kept_names],
+            blobs: Vec::new(),
         }
     }
 }

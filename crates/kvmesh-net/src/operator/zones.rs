@@ -104,7 +104,7 @@ pub fn list_other_zones(register: &Register, local_zone: ZoneId) -> Vec<(ZoneId,
 }
 
 impl Operator {
-    /// Signs the entries that add the zone `name`, or that confirm it again if it exists. The first
+    /// Signs the entries that add the zone `name`, restore it, or confirm it again. The first
     /// zone of a site gets the box of `snapshot` and its join addresses as gateways.
     pub fn sign_new_zone(
         &self,
@@ -114,7 +114,8 @@ impl Operator {
         addresses: &[SocketAddr],
     ) -> Result<Change, ChangeError> {
         let (id, zones) = (ZoneId::from_name(name), list_zones(register));
-        let mut zone = Zone::from_register(register, id).unwrap_or_else(|| Zone {
+        let zone = Zone::from_register(register, id).or_else(|| Zone::from_removed(register, id));
+        let mut zone = zone.unwrap_or_else(|| Zone {
             name: name.to_owned(),
             ..Zone::default()
         });

@@ -164,6 +164,12 @@ impl Journal {
         Ok(members.filter(|members| is_single_copy || *members != KnownMembers::default()))
     }
 
+    /// Returns the boxes that this computer has seen listed.
+    pub fn list_known_ids(&self) -> anyhow::Result<Vec<PublicKey>> {
+        let members: KnownMembers = self.load_file(MEMBERS_EXTENSION)?.unwrap_or_default();
+        Ok(members.iter_ids().collect())
+    }
+
     /// Whether this computer has created the key, and the invitation of every member of `view`.
     fn has_installed_mesh(&self, view: &MeshView) -> anyhow::Result<bool> {
         let Some(creation) = self.load_file::<KeyCreation>(CREATED_EXTENSION)? else {

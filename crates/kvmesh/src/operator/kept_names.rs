@@ -3,10 +3,12 @@
 //! A box can confirm names until the quorum has its revocation. So the revocation keeps all of them,
 //! and the list that admits no further one is signed after a later read.
 
+use std::sync::Arc;
+
 use anyhow::Context;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::names::{NamedTemplate, is_name_removed, list_author_namings, sign_kept_names};
-use kvmesh_log::{Change, EntryId, Key, Register, Value};
+use kvmesh_log::{Change, Entry, EntryId, Key, Register, Value};
 use kvmesh_net::operator::ChangeError;
 
 use super::requests::fetch_snapshot;
@@ -57,7 +59,9 @@ impl LeavingNames {
                 None
             };
             if let Some(value) = value {
-                add_list(&mut change, session, register, author, value)?;
+                change
+                    .entries
+                    .push(sign_list(session, register, author, value)?);
             }
         }
         let exclusion = session
@@ -95,7 +99,9 @@ impl LeavingNames {
         for author in authors {
             let ids = list_names(session, &register, author).into_iter();
             let value = Value::Entries(ids.map(|(id, _)| id).collect());
-            add_list(&mut change, session, &register, author, value)?;
+            change
+                .entries
+                .push(sign_list(session, &register, author, value)?);
         }
         session.submit_change(change, None)
     }
@@ -162,18 +168,14 @@ fn list_names(
     names
 }
 
-fn add_list(
-    change: &mut Change,
+pub fn sign_list(
     session: &OperatorSession,
     register: &Register,
     author: NodeId,
     value: Value,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Arc<Entry>> {
     let key_pair = session.operator.key_pair();
     let (time_ms, nonce) = (get_unix_time_ms(), rand::random());
-    let entry = sign_kept_names(key_pair, register, author, value, time_ms, nonce);
-    change
-        .entries
-        .push(entry.context("cannot list the named templates")?);
-    Ok(())
+    sign_kept_names(key_pair, register, author, value, time_ms, nonce)
+        .context("cannot list the named templates")
 }

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::Args;
 use kvmesh_core::identity::PublicKey;
-use kvmesh_log::zones::Zone;
+use kvmesh_log::zones::{DeferredRevocation, Zone, sign_deferred_revocation};
+use kvmesh_log::{Value, ZoneId};
 use kvmesh_net::mesh::{Member, MeshView};
 use kvmesh_net::operator::ChangeError;
 use serde_json::json;
 
 use super::invitation::{count_boxes, record_invitations};
-use super::kept_names::LeavingNames;
+use super::kept_names::{LeavingNames, sign_list};
 use super::requests::fetch_snapshot;
 use super::session::{ChangeOptions, OperatorSession, record_members};
 use super::site::{Site, ZoneOption, select_reachable_zones};
@@ -187,25 +188,62 @@ fn open_revocation_session(options: &RevokeOptions) -> anyhow::Result<OperatorSe
         gateway_id = Some(member.id);
         result = open_session(gateway_id);
     }
-    let (error, id) = match (result, gateway_id) {
-        (Err(error), Some(id)) if zone != site.snapshot.zone => (error, id),
-        (result, _) => return result,
-    };
-    // A stolen gateway must get no further text, even if it was the only way to its zone.
-    change_options.confirmation.require_answer(&format!(
-        "The zone of the gateway {id:?} is reachable through no other. Disconnect that gateway from the other zones permanently?"
+    match result {
+        Err(error) if zone != site.snapshot.zone => {
+            let id = match gateway_id {
+                Some(id) => id,
+                None => find_known_box(options, zone, &error)?,
+            };
+            defer_revocation(options, zone, id)?;
+            Err(ChangeError::Unconfirmed(format!(
+                "the other zones no longer admit the box, but its own has not revoked it: {error:#}. \
+                 It does once another gateway responds. Repeat `kvmesh revoke {id}` then, or now with the --url of a box in that zone"
+            ))
+            .into())
+        }
+        result => result,
+    }
+}
+
+/// Returns the box of the unreachable `zone` whose ID `options` names. A label may have moved.
+fn find_known_box(
+    options: &RevokeOptions,
+    zone: ZoneId,
+    zone_error: &anyhow::Error,
+) -> anyhow::Result<PublicKey> {
+    let journal = (options.change_options.viewer_options.key_options).open_journal()?;
+    let (mut ids, target) = (journal.select_zone(zone).list_known_ids()?, &options.target);
+    ids.retain(|id| matches_id_prefix(id, target));
+    match (&ids[..], target.parse()) {
+        ([id], _) => Ok(*id),
+        (_, Ok(id)) if options.allow_unlisted => Ok(id),
+        _ => bail!(
+            "nothing was changed: {zone_error:#}. Until the zone responds, pass an ID that `kvmesh members` has listed \
+             on this computer instead of {target:?}, or a whole ID and --allow-unlisted"
+        ),
+    }
+}
+
+/// Saves the revocation of the box `id` in the other zones, whose gateways pass it on to `zone`.
+fn defer_revocation(options: &RevokeOptions, zone: ZoneId, id: PublicKey) -> anyhow::Result<()> {
+    options.change_options.confirmation.require_answer(&format!(
+        "The zone of the box {id:?} is unreachable, or reachable only through that box. \
+         Disconnect it from the other zones now, and revoke it permanently once they reach its zone?"
     ))?;
-    let session = OperatorSession::open(change_options, false)?;
-    session.submit_addition(
-        session
-            .operator
-            .sign_exclusion(&session.register, zone, &[id])?,
-    )?;
-    Err(ChangeError::Unconfirmed(format!(
-        "the other zones no longer admit the box, but its own has not revoked it: {error:#}. \
-         Repeat `kvmesh revoke {id}` once another gateway responds, or with the --url of a box in that zone"
-    ))
-    .into())
+    let session = OperatorSession::open(&options.change_options, false)?;
+    let (operator, register) = (&session.operator, &session.register);
+    let names = match options.remove_names {
+        true => Value::Entries(Vec::new()),
+        false => Value::AllEntries,
+    };
+    let revocation = DeferredRevocation {
+        record: operator.sign_revocation(id)?.encoded,
+        kept_names: sign_list(&session, register, id, names)?.encoded().clone(),
+    };
+    let mut change = operator.sign_exclusion(register, zone, &[id])?;
+    let entry = sign_deferred_revocation(operator.key_pair(), zone, id, revocation)?;
+    change.entries.push(entry);
+    session.submit_addition(change)
 }
 
 pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> {

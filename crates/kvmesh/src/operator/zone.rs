@@ -20,7 +20,7 @@ use crate::viewer::ViewerOptions;
 
 #[derive(Subcommand)]
 pub enum Command {
-    /// Add a radio mesh that a cable joins to the others; `kvmesh invite --zone` then enrols its boxes
+    /// Add a radio mesh that a cable joins to the others, or restore a removed one; `kvmesh invite --zone` then enrols its boxes
     Create {
         /// Up to 32 letters, digits, '-', '_' or '.'
         name: String,
@@ -79,13 +79,16 @@ fn create_zone(
     let (snapshot, mut register) = (fetch_snapshot(&session.client)?, session.register.clone());
     let change = (session.operator).sign_new_zone(&snapshot, &register, name, addresses)?;
     let had_zones = Zone::from_register(&register, ZoneId::FIRST).is_some();
-    let state = match Zone::from_register(&register, ZoneId::from_name(name)) {
+    let id = ZoneId::from_name(name);
+    let state = match Zone::from_register(&register, id) {
         Some(_) => "already exists",
+        None if Zone::from_removed(&register, id).is_some() => "is restored, with its boxes",
         None => "is created",
     };
     register.extend(change.entries.iter().cloned());
     session.submit_addition(change)?;
-    let address_option = match addresses {
+    let zone = Zone::from_register(&register, id).unwrap_or_default();
+    let address_option = match zone.gateways[..] {
         [] => {
             " --join-address ADDRESS --join-address ADDRESS, with the addresses of two of its boxes that have a cable"
         }

@@ -239,6 +239,42 @@ fn gateway_of_another_zone_is_revoked_by_its_label() {
     assert_eq!(list_fields(&zones, "is_reachable"), [false, true]);
 }
 
+/// Bug S271.
+#[test]
+fn revocation_in_an_unreachable_zone_takes_effect_when_a_gateway_returns() {
+    let mut site = Site::start(5);
+    let members = site.run_command(&["members", "--zone", "east"]);
+    let id = members[4]["id"].as_str().unwrap();
+    let path = site.east_boxes[4].write_file("recipes.txt", &create_text("r", 300));
+    site.east_boxes[4].run_json_command(&["template", "name", &path, "--yes"]);
+    for gateway in &mut site.east_boxes[..2] {
+        gateway.stop_process(Signal::KILL);
+    }
+    let create_arguments = |target| ["revoke", target, "--zone", "east", "--yes"];
+    let unlisted_id = "1".repeat(64);
+    for target in ["4A", &unlisted_id] {
+        site.assert_failure(&create_arguments(target), 1, "nothing was changed");
+    }
+    site.assert_failure(&create_arguments(&id[..8]), 3, "its own has not revoked it");
+
+    site.east_boxes[1].start_process();
+    site.east_boxes[2].wait_for_members(4);
+    site.east_boxes[0].start_process();
+    let result = site.run_command(&["revoke", id, "--yes"]);
+    assert_eq!(result["kept_names"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn removed_zone_is_restored_by_its_creation() {
+    let site = Site::start(3);
+    site.run_command(&["zone", "remove", "east", "--yes"]);
+    site.publish_text("second");
+    site.run_command(&["zone", "create", "east"]);
+    wait_for_text(&site.east_boxes[2], "second");
+    let zones = site.run_command(&["zone", "list"]);
+    assert_eq!(list_fields(&zones, "is_linked"), [true, true]);
+}
+
 #[test]
 fn box_that_moves_to_another_zone_forgets_its_members() {
     let mut site = Site::start(2);
