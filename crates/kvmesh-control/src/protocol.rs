@@ -70,6 +70,13 @@ pub enum Request {
     /// Offers revocations. The response is whether all are on the receiver's flash.
     Confirm(Vec<RecordId>),
     Broadcast(BroadcastRequest),
+    /// Travels in the response to the handshake of a box that does not list the sender. Without the
+    /// sender's membership `record`, a joining box would take itself for the last box of its mesh.
+    /// There is no response.
+    Introduce {
+        record: Bytes,
+        revocations: Offer<RecordId>,
+    },
 }
 
 /// What a box has. Each end of a comparison pulls what it lacks.

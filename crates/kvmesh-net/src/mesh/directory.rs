@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kvmesh_control::links::{LARGE_MESH_MEMBER_COUNT, iter_successors};
+use kvmesh_control::protocol::{Request, encode_message};
 use kvmesh_control::reconcile::{Message, select_direct_peers};
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
-use kvmesh_log::sync::Link;
+use kvmesh_log::sync::{Link, Offer};
 use kvmesh_platform::timing::advance_deadline;
 use kvmesh_records::{
-    Certificate, Closure, MAX_MEMBER_COUNT, Member, is_invitation_full, is_zone_full,
+    Certificate, Closure, MAX_MEMBER_COUNT, Member, Topic, is_invitation_full, is_zone_full,
 };
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -62,6 +63,29 @@ impl PeerDirectory for Mutex<State> {
             state.unlisted_peers.insert(*peer, certificate.invitation);
         }
         is_member
+    }
+
+    /// Saves a joining box the round trips of a comparison, a listing and usually a download.
+    /// See journal/bugs/S28-late-revocations.md.
+    fn create_introduction(&self, peer: &NodeId, capacity_bytes: usize) -> Option<Vec<u8>> {
+        let state = self.lock();
+        let revocations = Vec::from_iter(state.records.iter_topic(Topic::Revocation));
+        if revocations.is_empty() || state.zone_boundary.contains_peer(peer) {
+            return None;
+        }
+        let own_record = state.records.get_membership_record(state.local_id)?;
+        let encode_offer = |revocations| {
+            let record = own_record.encoded.clone();
+            let payload = encode_message(&Request::Introduce {
+                record,
+                revocations,
+            });
+            (payload.len() <= capacity_bytes).then_some(payload)
+        };
+        let encodings = revocations.iter().map(|record| record.encoded.clone());
+        let ids = revocations.iter().map(|record| record.id);
+        encode_offer(Offer::Entries(encodings.collect()))
+            .or_else(|| encode_offer(Offer::Ids(ids.collect())))
     }
 
     fn may_serve(&self, peer: &NodeId, service: Service) -> bool {

@@ -77,6 +77,15 @@ impl RecordServer {
                 state.receive_offer(peer, set, offer);
                 encode_message(&())
             }
+            Request::Introduce {
+                record,
+                revocations,
+            } => {
+                let mut state = self.replica.lock_state();
+                state.receive_records(peer, &record);
+                state.receive_offer(peer, SetKind::Revocations, revocations);
+                return None;
+            }
             Request::Unlink => {
                 (self.replica.lock_state().link_table).set_selected_by_peer(peer, false);
                 encode_message(&())

@@ -102,6 +102,12 @@ pub trait PeerDirectory: Send + Sync {
     /// Whether `peer` is a member, by the member list or by `credential` (which may be empty).
     fn authorize_peer(&self, peer: &NodeId, credential: &[u8]) -> bool;
 
+    /// A one-way message of [`Service::Records`], of at most `capacity_bytes`, that the response to
+    /// the handshake of `peer` carries if `peer` does not list this box.
+    fn create_introduction(&self, _peer: &NodeId, _capacity_bytes: usize) -> Option<Vec<u8>> {
+        None
+    }
+
     /// Whether this box may send anything of `service` to the member `peer`. If not, the transport
     /// drops those messages and responses, and refuses streams in both directions.
     fn may_serve(&self, _peer: &NodeId, _service: Service) -> bool {

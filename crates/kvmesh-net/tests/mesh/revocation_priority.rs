@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use kvmesh_core::identity::PublicKey;
 use kvmesh_net::mesh::{MemberTopic, Mesh, Urgency};
 use kvmesh_sim::{LinkConfig, LinkFault};
 use parking_lot::Mutex;
@@ -185,4 +186,43 @@ fn joining_box_downloads_a_closure_urgently() {
 #[test]
 fn joining_box_replaces_a_holder_that_stalls_a_closure() {
     run_with_seeds(async |seed| join_after_closure(seed, true, 20).await);
+}
+
+/// Starts a new box in a mesh with `revocation_count` revocations. After its handshake, it can send
+/// only `request_count` packets.
+async fn join_with_few_requests(seed: u64, revocation_count: u8, request_count: usize) {
+    const BOX_COUNT: usize = 8;
+    const DATA_PACKET_KIND: u8 = 0x12;
+    let config = LinkConfig {
+        seed,
+        ..LinkConfig::flat(BOX_COUNT + 1)
+    };
+    let mut cluster = Cluster::start(config, BOX_COUNT).await;
+    let revoked_ids = Vec::from_iter((0..revocation_count).map(|byte| PublicKey([byte; 32])));
+    for id in &revoked_ids {
+        let revocation = cluster.operator.sign_revocation(*id).unwrap().encoded;
+        cluster.meshes[0].submit_change(&revocation).await.unwrap();
+    }
+    let mut sent_count = 0;
+    cluster.network.set_packet_filter(move |packet| {
+        let is_request = packet.source == BOX_COUNT && packet.payload[0] == DATA_PACKET_KIND;
+        sent_count += usize::from(is_request);
+        // The first is the `Join`, whose response would list further members.
+        !is_request || (2..2 + request_count).contains(&sent_count)
+    });
+    cluster.start_box(BOX_COUNT).await;
+    let has_all = |mesh: &Mesh| revoked_ids.iter().all(|id| mesh.is_revoked(id));
+    cluster.wait_until([BOX_COUNT], 10, has_all).await;
+    assert_eq!(cluster.meshes[BOX_COUNT].get_members().len(), 2);
+}
+
+/// Bug S28.
+#[test]
+fn joining_box_gets_a_few_revocations_in_its_handshake_before_the_member_list() {
+    run_with_seeds(async |seed| join_with_few_requests(seed, 3, 0).await);
+}
+
+#[test]
+fn joining_box_gets_a_page_of_revocations_with_one_request_before_the_member_list() {
+    run_with_seeds(async |seed| join_with_few_requests(seed, 7, 1).await);
 }

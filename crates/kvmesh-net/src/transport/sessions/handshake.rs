@@ -18,10 +18,11 @@ use super::state::{
     SessionTable,
 };
 use crate::transport::first_contact::BOOT_PERIOD;
-use crate::transport::message::{is_between_neighbors, is_idempotent};
+use crate::transport::message::{ONE_WAY, encode_message, is_between_neighbors, is_idempotent};
 use crate::transport::noise::{HANDSHAKE_OVERHEAD_BYTES, SessionId};
 use crate::transport::packet::take_array;
 use crate::transport::packet_kind::PacketKind;
+use crate::transport::service::Service;
 use crate::transport::version::VersionRange;
 
 /// Covers the attempts of one congested round trip. With fewer, every response arrives after its
@@ -161,6 +162,12 @@ impl SessionTable {
         } else {
             Bytes::new()
         };
+        let message = match message {
+            None if handshake.is_credential_requested => {
+                self.create_introduction(peer, &credential)
+            }
+            message => message,
+        };
         let ciphertext =
             self.write_handshake(peer, &mut handshake.state, credential, false, message)?;
         self.socket.send_packet(
@@ -169,6 +176,19 @@ impl SessionTable {
             &[&handshake.id.to_le_bytes(), &ciphertext],
         );
         self.install_session(peer, handshake.id, handshake.remote_epoch, *handshake.state)
+    }
+
+    /// An initiation that asks for the credential carries no request, so its response has room.
+    fn create_introduction(&mut self, peer: NodeId, credential: &[u8]) -> Option<Message> {
+        let (service, capacity) = (Service::Records, compute_handshake_capacity(credential));
+        let header = ONE_WAY | service as u8;
+        let payload =
+            (self.directory).create_introduction(&peer, capacity - size_of_val(&header))?;
+        Some(Message {
+            sequence: self.peers.get_mut(&peer)?.allocate_sequence(),
+            plaintext: encode_message(header, &[], &payload).ok()?,
+            service: Some(service),
+        })
     }
 
     fn install_session(
