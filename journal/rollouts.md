@@ -53,7 +53,7 @@ Under systemd in a machine with 512 MB (`check_rollout` of `test-systemd.sh`), t
   A second fixed time for the mesh's return would have kept the box off the mesh for 15 minutes. It now finishes its answers, after a secret exponential delay whose mean is four load times.
   An answer that runs for t more seconds changes the likelihood of any restart time by at most e^(t / mean), once per rollout.
 - A box that was never idle stopped accepting requests in the middle of a long answer, so a short prompt waited 39 s instead of interrupting it (P233). It now first waits as long again for any gap between requests.
-- One failed read at a start made a box fall back to its own model, which discarded its cache (L250).
+- A read error at a start made a box fall back to its own model, which discarded its cache. Retrying for half a second only narrowed that ([L250](bugs/L250-read-error-ends-a-rolled-out-model.md)).
 - A second `rollout config` silently resumed a paused one, because an entry has all settings. It is now refused.
 
 ## Limits
@@ -62,5 +62,5 @@ Under systemd in a machine with 512 MB (`check_rollout` of `test-systemd.sh`), t
 - The memory check is the start's estimate. A box that passes it, and runs out of memory at a later prompt, restarts with the new model, and needs a rollback.
 - The check proves that a model answers, not that it answers well.
 - Failures pause only their own zone. Any member can publish a false one, which pauses a wave of up to four boxes; `resume --pause-percent` overrides that.
-- A read error that lasts longer than half a second at a start counts as damage: the box runs its own model, and loses its cache.
+- While a box runs its own model because the rolled-out one is unreadable, that model's blocks keep their part of the budget, and a `rollout config` waits.
 - A box whose own model file is deleted cannot start once the rolled-out one is damaged.

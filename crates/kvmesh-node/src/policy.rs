@@ -42,6 +42,9 @@ pub struct Policy {
     /// first use. Off, because a member can then confirm a guess of that text by timing. Turn it on
     /// if no other box exists or all members are trusted. See journal/pasted-templates.md.
     pub reuses_pasted_templates: bool,
+    /// Keep the saved blocks of other fingerprints. On only while a box runs a temporary fallback for
+    /// its selected model, because they take a part of the budget. See journal/bugs/L250-*.md.
+    pub retains_other_models: bool,
 }
 
 impl Default for Policy {
@@ -66,6 +69,7 @@ impl Policy {
         preloads_prefix: true,
         keeps_decoded_blocks: true,
         reuses_pasted_templates: false,
+        retains_other_models: false,
     };
     pub const LOCAL_PRECOMPUTE: Self = Self {
         precomputes_published: true,
@@ -93,6 +97,7 @@ impl Policy {
         preloads_prefix: true,
         keeps_decoded_blocks: true,
         reuses_pasted_templates: false,
+        retains_other_models: false,
     };
     pub const NO_REPLICATION: Self = Self {
         precomputes_published: false,

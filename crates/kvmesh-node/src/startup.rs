@@ -117,7 +117,10 @@ impl NodeState {
             budget_bytes: cache_budget_bytes,
             padding_bytes_per_token: info.padding_bytes_per_token,
         };
-        let store = Store::open(platform, store_config).await;
+        let store = match policy.retains_other_models {
+            true => Store::open_retaining_other_models(platform, store_config).await,
+            false => Store::open(platform, store_config).await,
+        };
         let salt = store.load_private_salt().await;
         let legacy_keys =
             LegacyKeys::new(&key_pair, store.list_blocks().iter().map(|block| block.id));

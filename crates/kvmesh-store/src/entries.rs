@@ -73,7 +73,7 @@ impl StoreState {
 
     pub fn reserve_bytes(&self, size_bytes: u64) -> Result<(), StoreError> {
         let mut index = self.index.lock();
-        let free_bytes = (self.config.budget_bytes).saturating_sub(index.count_occupied_bytes());
+        let free_bytes = (self.get_own_budget_bytes()).saturating_sub(index.count_occupied_bytes());
         if size_bytes > free_bytes {
             return Err(StoreError::BudgetExceeded {
                 size_bytes,

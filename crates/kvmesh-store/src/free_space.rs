@@ -34,7 +34,7 @@ async fn update_budget(store: &StoreState) -> bool {
         let usable_bytes = free_bytes.saturating_add(index.count_occupied_bytes());
         let limit_bytes = usable_bytes - MAX_RESERVE_BYTES.min(usable_bytes / 4);
         (store.budget_bytes).store(
-            limit_bytes.min(store.config.budget_bytes),
+            limit_bytes.min(store.get_own_budget_bytes()),
             Ordering::Relaxed,
         );
     }

@@ -13,7 +13,7 @@
 //! | Any other read error, or a timeout | The block is a miss until a background task has read and saved it again |
 //! | Failed listing | The store is empty and saves nothing until a retry succeeds |
 //! | Failed deletion | The file counts against the budget until a retry succeeds |
-//! | Another model or tokenizer | The old blocks are deleted |
+//! | Another model or tokenizer | The old blocks are deleted, except by [`Store::open_retaining_other_models`] |
 //! | Unusable disk | The box computes every prompt |
 
 mod cipher;

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join;
@@ -54,6 +55,14 @@ async fn index_files(store: &Arc<StoreState>, files: Vec<FileEntry>) {
         .filter(|path| parse_block_id(path).is_some_and(|id| id.scope == Scope::Private))
         .collect();
     let staged_blocks = list_staged_files(store, &files);
+    if let Some(retained_bytes) = &store.retained_bytes {
+        let sizes = files.iter().filter_map(|file| {
+            let name = FileName::parse(&file.name)?;
+            (!name.has_fingerprint(&store.config.fingerprint)).then_some(file.size_bytes)
+        });
+        retained_bytes.store(sizes.sum(), Ordering::Relaxed);
+        (store.budget_bytes).store(store.get_own_budget_bytes(), Ordering::Relaxed);
+    }
     let (mut blocks, mut stale_files) = classify_files(store, files);
     // The start of a prefix is verified first.
     blocks.sort_by_key(|block| (block.id.index, block.id.scope));
@@ -125,7 +134,7 @@ async fn sweep_on_request(store: Arc<StoreState>) {
 }
 
 /// Returns the blocks of the store's fingerprint, and the paths of incomplete writes and of other
-/// fingerprints' blocks. Files that the store did not write are left alone.
+/// fingerprints' blocks, unless those are retained. Files that the store did not write are left alone.
 fn classify_files(store: &StoreState, files: Vec<FileEntry>) -> (Vec<StoredBlock>, Vec<StaleFile>) {
     let (mut blocks, mut stale_files) = (Vec::new(), Vec::new());
     for file in files {
@@ -136,6 +145,7 @@ fn classify_files(store: &StoreState, files: Vec<FileEntry>) -> (Vec<StoredBlock
                     size_bytes: store.add_padding(file.size_bytes, &name.id),
                 });
             }
+            Some(_) if store.retained_bytes.is_some() => {}
             None if !file.name.ends_with(TEMPORARY_SUFFIX) && !file.name.ends_with(COPY_SUFFIX) => {
             }
             _ => stale_files.push((format!("{BLOCK_DIRECTORY}/{}", file.name), file.size_bytes)),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::TryFutureExt;
@@ -42,7 +42,9 @@ impl ReadError {
 pub(crate) struct StoreState {
     pub platform: Platform,
     pub config: StoreConfig,
-    /// That of `config`, or less on a small or full disk.
+    /// The bytes of other fingerprints' blocks. `None` if those are deleted.
+    pub retained_bytes: Option<AtomicU64>,
+    /// That of [`Self::get_own_budget_bytes`], or less on a small or full disk.
     pub budget_bytes: AtomicU64,
     pub budget_exceeded: Notify,
     /// Changes when a read finds a shared block damaged.
@@ -70,6 +72,7 @@ impl StoreState {
     pub fn new(platform: &Platform, config: StoreConfig) -> Self {
         Self {
             platform: platform.clone(),
+            retained_bytes: None,
             budget_bytes: config.budget_bytes.into(),
             budget_exceeded: Notify::new(),
             damage: watch::Sender::default(),
@@ -155,6 +158,13 @@ impl StoreState {
 
     pub fn get_path(&self, id: BlockId) -> String {
         FileName::new(&self.config.fingerprint, id).to_path()
+    }
+
+    /// The configured budget, without the retained blocks of other fingerprints.
+    pub fn get_own_budget_bytes(&self) -> u64 {
+        let retained_bytes =
+            (self.retained_bytes.as_ref()).map_or(0, |bytes| bytes.load(Ordering::Relaxed));
+        self.config.budget_bytes.saturating_sub(retained_bytes)
     }
 
     pub async fn lock_file(&self, key: &BlockKey) -> OwnedMutexGuard<()> {

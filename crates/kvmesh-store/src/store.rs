@@ -36,9 +36,21 @@ impl Store {
     /// Builds the index from file names and starts verifying the files in the background.
     /// Blocks can be read at once. Until the files can be listed, the store is empty and saves nothing.
     pub async fn open(platform: &Platform, config: StoreConfig) -> Self {
-        let shared = Arc::new(StoreState::new(platform, config));
+        Self::start(StoreState::new(platform, config)).await
+    }
+
+    /// For a model that replaces another only temporarily. The other models' blocks keep their
+    /// files, and count against the budget.
+    pub async fn open_retaining_other_models(platform: &Platform, config: StoreConfig) -> Self {
+        let mut state = StoreState::new(platform, config);
+        state.retained_bytes = Some(0.into());
+        Self::start(state).await
+    }
+
+    async fn start(state: StoreState) -> Self {
+        let shared = Arc::new(state);
         recovery::start_recovery(&shared).await;
-        platform.spawn(retry_suspended_blocks(shared.clone()));
+        (shared.platform).spawn(retry_suspended_blocks(shared.clone()));
         Self(shared)
     }
 
@@ -146,11 +158,16 @@ impl Store {
         self.0.budget_bytes.load(Ordering::Relaxed)
     }
 
+    /// Whether blocks of other models take a part of the budget.
+    pub fn has_retained_blocks(&self) -> bool {
+        self.0.get_own_budget_bytes() < self.0.config.budget_bytes
+    }
+
     /// What the indexed blocks may use beside undeleted files. Those count up to a quarter of the
     /// budget, so that a disk that deletes nothing does not lose the whole cache.
     pub fn get_eviction_budget_bytes(&self) -> u64 {
         let undeleted_bytes: u64 = self.0.index.lock().undeleted_files.values().sum();
-        let budget_bytes = self.0.config.budget_bytes;
+        let budget_bytes = self.0.get_own_budget_bytes();
         (self.get_budget_bytes()).min(budget_bytes - undeleted_bytes.min(budget_bytes / 4))
     }
 

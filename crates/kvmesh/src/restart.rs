@@ -9,10 +9,9 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 
-use kvmesh_log::rollouts::RolloutKind;
 use tokio::net::TcpListener;
 
-use crate::rollout::SWITCH_VARIABLE;
+use crate::rollout::{SWITCH_VARIABLE, Switch};
 
 /// Set if standard input is the HTTP socket, as with inetd.
 const LISTENER_VARIABLE: &str = "KVMESH_INHERITS_LISTENER";
@@ -30,19 +29,15 @@ impl Restarter {
         }
     }
 
-    /// Returns only after an error. The new process makes the saved attempt of `switch_kind`.
-    pub fn replace_process(
-        &self,
-        listener: OwnedFd,
-        switch_kind: Option<RolloutKind>,
-    ) -> io::Result<()> {
+    /// Returns only after an error. The new process makes `switch`.
+    pub fn replace_process(&self, listener: OwnedFd, switch: Option<Switch>) -> io::Result<()> {
         let error = Command::new(&self.program_path)
             .args(std::env::args_os().skip(1))
             .stdin(listener)
             .env(LISTENER_VARIABLE, "1")
             .env(
                 SWITCH_VARIABLE,
-                switch_kind.map_or("", RolloutKind::get_name),
+                switch.map(Switch::format_variable).unwrap_or_default(),
             )
             .exec();
         Err(error)

@@ -149,12 +149,19 @@ pub async fn run_server(
         tracing::warn!("cannot update {OPERATOR_PATH}: {error}");
     }
     let default_state_format = load_default_state_format(&config.data_directory).await;
-    config
-        .model
-        .state_format
-        .get_or_insert(default_state_format);
+    let is_format_known = default_state_format.or(config.model.state_format).is_some();
+    let state_format =
+        *(config.model.state_format).get_or_insert(default_state_format.unwrap_or_default());
     let operator = credentials.as_ref().map(Credentials::operator);
-    let mut startup = Startup::new(config.clone(), operator, restarter.program_path.clone()).await;
+    let assumed_format = (!is_format_known).then_some(state_format);
+    let program_path = restarter.program_path.clone();
+    let mut startup = Startup::new(
+        config.clone(),
+        operator,
+        assumed_format,
+        program_path.clone(),
+    )
+    .await;
     // Other boxes may be waiting for this one's vote, so the mesh does not wait for the model.
     // A first start does, because a changed fingerprint is a record that every box must receive.
     let previous_endpoint = Endpoint::load(&config.data_directory).ok();
@@ -180,7 +187,9 @@ pub async fn run_server(
     let mut terminate_signal = signal(SignalKind::terminate())?;
     let mut interrupt_signal = signal(SignalKind::interrupt())?;
     is_loading.store(false, Ordering::SeqCst);
-    let (node, platform) = services.start_node(&config, model, customization).await;
+    let (node, platform) = services
+        .start_node(&config, model, startup.is_fallback(), customization)
+        .await;
     let lacks_mesh = expects_mesh && node.mesh().is_none();
     if lacks_mesh && !(platform.disk.list_unreadable_directories()).contains("records") {
         platform.disk.mark_unreadable("identity/");
@@ -192,7 +201,8 @@ pub async fn run_server(
     let endpoint = create_endpoint(
         &config,
         listener.local_addr()?,
-        default_state_format,
+        // An assumed format must not become the default of a box that has blocks of another one.
+        default_state_format.or((!node.store().has_retained_blocks()).then(StateFormat::default)),
         node.model_info().fingerprint,
     );
     let (shutdown, rollout_status) = (api::Shutdown::default(), SharedStatus::default());
@@ -205,7 +215,6 @@ pub async fn run_server(
     )
     .await;
     startup.commit_attempt().await;
-    let program_path = restarter.program_path.clone();
     let check_restart = Box::new(move || {
         ensure!(
             program_path.is_file(),
@@ -246,17 +255,17 @@ pub async fn run_server(
     };
     let serve_until_switch = async {
         let mut connections = std::pin::pin!(serve_connections(listener, server));
-        let kind = tokio::select! {
+        let switch = tokio::select! {
             biased;
-            kind = rollout_driver.wait_for_switch() => kind,
+            switch = rollout_driver.wait_for_switch() => switch,
             () = &mut connections => unreachable!("the connections end only after a drain"),
         };
-        tracing::info!("restarting for the {} rollout", kind.get_name());
+        tracing::info!("restarting for {}", switch.describe_purpose());
         drain.cancel();
         let _ = tokio::time::timeout(DRAIN_TIMEOUT, connections).await;
-        kind
+        switch
     };
-    let (mut should_restart, mut switch_kind) = (false, None);
+    let (mut should_restart, mut next_switch) = (false, None);
     tokio::select! {
         biased;
         _ = terminate_signal.recv() => tracing::info!("stopping after SIGTERM"),
@@ -265,7 +274,7 @@ pub async fn run_server(
             tracing::info!("restarting to join the mesh, because its files are readable again");
             should_restart = true;
         }
-        kind = serve_until_switch => (should_restart, switch_kind) = (true, Some(kind)),
+        switch = serve_until_switch => (should_restart, next_switch) = (true, Some(switch)),
     }
     // A box that stops must refuse connections.
     let listener_descriptor = should_restart.then_some(listener_descriptor);
@@ -282,7 +291,7 @@ pub async fn run_server(
     if let Err(error) = flush_result {
         tracing::warn!("{error:#}");
     }
-    (restarter.replace_process(listener_descriptor, switch_kind)).context("cannot restart")
+    (restarter.replace_process(listener_descriptor, next_switch)).context("cannot restart")
 }
 
 /// Returns the credentials and the join addresses of their invitation.
@@ -430,6 +439,7 @@ impl Services {
         self,
         config: &Config,
         model: Model,
+        is_fallback: bool,
         customization: Customization,
     ) -> (Node, Platform) {
         let Self {
@@ -456,6 +466,7 @@ impl Services {
         };
         node_config.policy.reuses_pasted_templates |=
             config.cache.reuse_pasted_templates || mesh.is_none();
+        node_config.policy.retains_other_models = is_fallback;
         if let Some(configure_node) = customization.configure_node {
             configure_node(&mut node_config, &platform, mesh.as_ref());
         }
@@ -507,7 +518,7 @@ async fn bind_http_listener(config: &Config) -> anyhow::Result<TcpListener> {
 fn create_endpoint(
     config: &Config,
     mut address: SocketAddr,
-    default_state_format: StateFormat,
+    default_state_format: Option<StateFormat>,
     fingerprint: Fingerprint,
 ) -> Endpoint {
     match address.ip() {
@@ -520,7 +531,7 @@ fn create_endpoint(
         address,
         pid: std::process::id(),
         model_files: (config.model.path.as_deref()).map_or_else(Vec::new, ModelFile::inspect_model),
-        default_state_format: Some(default_state_format),
+        default_state_format,
         fingerprint: Some(fingerprint),
         owner_token: hex::encode(rand::random::<[u8; 32]>()),
     }

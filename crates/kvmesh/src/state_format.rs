@@ -16,12 +16,13 @@ const DIRECTORY: &str = "defaults";
 /// releases. `kvmesh reset` keeps it.
 const PATH: &str = "defaults/state-format";
 
-/// Chooses the format at the first call, which must precede the first server's start.
-pub async fn load_default_state_format(data_directory: &Path) -> StateFormat {
+/// Chooses the format at the first call, which must precede the first server's start. Returns `None`
+/// while read errors hide it.
+pub async fn load_default_state_format(data_directory: &Path) -> Option<StateFormat> {
     let disk = open_disk(data_directory);
     let expected_content = serde_json::json!(StateFormat::Coded).to_string();
     let is_missing = match read_optional_file(&disk, PATH).await {
-        Ok(Some(content)) if content == expected_content => return StateFormat::Coded,
+        Ok(Some(content)) if content == expected_content => return Some(StateFormat::Coded),
         Ok(Some(_)) => {
             tracing::warn!("replacing {PATH}, which is damaged");
             false
@@ -30,19 +31,16 @@ pub async fn load_default_state_format(data_directory: &Path) -> StateFormat {
         Err(_) if (disk.list(DIRECTORY).await).is_ok_and(|files| files.is_empty()) => true,
         Err(error) => {
             tracing::warn!("cannot read {PATH}: {error}");
-            return read_previous_format(&disk)
-                .await
-                .flatten()
-                .unwrap_or_default();
+            return read_previous_format(&disk).await.flatten();
         }
     };
     if is_missing && has_kept_f16(&disk).await {
-        return StateFormat::F16;
+        return Some(StateFormat::F16);
     }
     if let Err(error) = commit_file(&disk, PATH, vec![expected_content.into()]).await {
         tracing::warn!("cannot write {PATH}: {error}");
     }
-    StateFormat::Coded
+    Some(StateFormat::Coded)
 }
 
 async fn has_kept_f16(disk: &dyn Disk) -> bool {

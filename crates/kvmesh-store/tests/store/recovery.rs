@@ -50,6 +50,25 @@ fn incomplete_writes_and_other_models_blocks_are_deleted() {
 }
 
 #[test]
+fn retained_blocks_of_another_model_keep_their_files_and_their_part_of_the_budget() {
+    run_simulation(async {
+        let host = Host::new(1);
+        host.save_blocks(2).await;
+        let config = StoreConfig {
+            fingerprint: Fingerprint([9; 32]),
+            budget_bytes: host.count_file_bytes() + 100,
+            ..CONFIG
+        };
+        host.network.kill_node(0);
+        let store = Store::open_retaining_other_models(&host.network.start_node(0), config).await;
+        store.wait_until_verified().await;
+        assert_eq!(store.list_blocks(), []);
+        assert_eq!(store.get_eviction_budget_bytes(), 100);
+        assert_eq!(host.open_store(CONFIG).await.list_blocks().len(), 2);
+    });
+}
+
+#[test]
 fn a_lowered_budget_leaves_the_choice_of_blocks_to_the_owner() {
     run_simulation(async {
         let host = Host::new(1);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::ensure;
 use kvmesh_log::rollouts::{
     FailureCause, MAX_ANCHOR_COUNT, Outcome, Rollout, RolloutKind, Target, WaveTimer,
 };
@@ -15,7 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::model_files::link_files;
 use super::published_prompt::PublishedPrompt;
-use super::startup::{Startup, run_blocking};
+use super::startup::{Startup, Switch, run_blocking};
 use super::state::{Attempt, Failure, PerKind, Selection, SwitchState, apply_targets};
 use super::status::{Phase, RolloutReport, RolloutStatus, SharedStatus, describe_target};
 use crate::api::Shutdown;
@@ -34,6 +35,8 @@ const DEFERRAL_FACTOR: u32 = 10;
 /// Other boxes wait for the first wave's reports for this many of their idle times.
 const REPORT_TIMEOUT_FACTOR: u32 = 3 * DEFERRAL_FACTOR;
 const MIN_REPORT_TIMEOUT: Duration = Duration::from_secs(300);
+const FALLBACK_NOTE: &str =
+    "The box could not load what was rolled out. It keeps that model's cache, and tries again.";
 
 /// Fails if a new process would not start, as with a configuration file that has become invalid.
 pub type RestartCheck = Box<dyn Fn() -> anyhow::Result<()>>;
@@ -83,12 +86,24 @@ impl Driver {
         (2 * self.startup.load_time).clamp(MIN_IDLE_TIME, MAX_IDLE_TIME)
     }
 
-    /// Resolves when the process is to restart for the saved attempt of the returned kind.
-    pub async fn wait_for_switch(&mut self) -> RolloutKind {
+    /// Resolves when the process is to restart.
+    pub async fn wait_for_switch(&mut self) -> Switch {
+        let fallback = self.startup.fallback.clone();
+        // Not polled while an attempt is saved, so that a restart never interrupts `link_files`.
+        let mut fallback_end = std::pin::pin!(async {
+            match fallback {
+                Some(fallback) => fallback.wait_for_return().await,
+                None => std::future::pending().await,
+            }
+        });
         let Some(mesh) = self.node.mesh().cloned() else {
-            return std::future::pending().await;
+            return fallback_end.await;
         };
-        let mut state = self.load_state().await;
+        let mut state = tokio::select! {
+            biased;
+            state = self.load_state() => state,
+            switch = &mut fallback_end => return switch,
+        };
         let (mut log_changes, mut mesh_changes) = (mesh.log().subscribe(), mesh.subscribe());
         let mut views = None;
         loop {
@@ -100,13 +115,16 @@ impl Driver {
                 }
                 let (report, is_due) = self.advance_rollout(&mesh, &mut state, view).await;
                 if is_due {
-                    return view.kind;
+                    return Switch::Attempt(view.kind);
                 }
                 (status.details.notes).extend(self.list_notes(&state, view, report.phase));
                 status.reports.push(report);
                 (status.details.paused_kinds).extend(view.is_paused().then_some(view.kind));
             }
             let is_pending = (status.reports.iter()).any(|report| !report.phase.is_final());
+            if self.startup.is_fallback() && state.get_targets() != self.startup.running_targets {
+                status.details.notes.push(FALLBACK_NOTE.to_owned());
+            }
             status.details.changes.clone_from(&state.changes);
             *self.status.lock() = status;
             let deadline = Instant::now()
@@ -117,6 +135,7 @@ impl Driver {
                 };
             tokio::select! {
                 biased;
+                switch = &mut fallback_end => return switch,
                 Ok(()) = log_changes.changed() => views = None,
                 () = wait_for_wave_change(&mut mesh_changes) => views = None,
                 () = sleep_until(deadline) => {}
@@ -135,9 +154,9 @@ impl Driver {
                 return state;
             }
             sleep(SLOW_POLL_INTERVAL).await;
-            self.startup.state = SwitchState::load(&*self.disk, self.startup.operator)
-                .await
-                .ok();
+            let operator = self.startup.operator;
+            let state = SwitchState::load(&*self.disk, operator).await.ok();
+            self.startup.state = state.map(|state| state.unwrap_or(SwitchState::new(operator)));
         }
     }
 
@@ -311,16 +330,21 @@ impl Driver {
         let result = apply_targets(base_config, &targets).and_then(|_| (self.check_restart)());
         let failure =
             (result.err()).map(|error| Failure::new(FailureCause::InvalidSettings, error));
-        let (data_directory, target) = (base_config.data_directory.clone(), targets[kind].clone());
-        run_blocking(move || link_files(&data_directory, &target)).await?;
         let previous_attempt = (state.attempts[kind].as_ref())
             .filter(|attempt| attempt.selection.rollout_id == view.rollout.id);
         let mut next_state = state.clone();
         // The other kind must not fail this attempt if it has not loaded at this start.
         for other_kind in RolloutKind::ALL.into_iter().filter(|other| *other != kind) {
-            next_state.selections[other_kind]
+            let unloaded_selection = next_state.selections[other_kind]
                 .take_if(|selection| selection.target != targets[other_kind]);
+            ensure!(
+                unloaded_selection.is_none() || !self.startup.is_fallback(),
+                "the box must first return to its {} rollout",
+                other_kind.get_name()
+            );
         }
+        let (data_directory, target) = (base_config.data_directory.clone(), targets[kind].clone());
+        run_blocking(move || link_files(&data_directory, &target)).await?;
         let (is_due, node) = (failure.is_none(), self.node.clone());
         next_state.attempts[kind] = Some(Attempt {
             selection: Selection::from(view),
@@ -363,7 +387,7 @@ impl Driver {
 /// Other boxes notice a restart. With sharing off, a box therefore does not wait until it is idle,
 /// and this delay hides the time for which a running answer postpones the restart. It is exponential,
 /// so that no time of the restart proves such an answer.
-fn draw_secret_delay(idle_time: Duration) -> Duration {
+pub(super) fn draw_secret_delay(idle_time: Duration) -> Duration {
     (2 * idle_time).mul_f64(-(1.0 - rand::random::<f64>()).ln())
 }
 

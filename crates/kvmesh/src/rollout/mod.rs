@@ -2,6 +2,7 @@
 //! itself, and [`Startup`] tries the target. See journal/rollouts.md.
 
 mod driver;
+mod fallback;
 pub mod health_check;
 mod model_files;
 mod published_prompt;
@@ -11,5 +12,5 @@ mod state;
 pub mod status;
 
 pub use driver::Driver;
-pub use startup::{SWITCH_VARIABLE, Startup};
+pub use startup::{SWITCH_VARIABLE, Startup, Switch};
 pub use state::load_effective_config;

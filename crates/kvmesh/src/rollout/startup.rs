@@ -12,16 +12,48 @@ use kvmesh_log::rollouts::{FailureCause, RolloutKind};
 use kvmesh_platform::os::open_disk;
 use tokio::time::Instant;
 
+use super::fallback::{Fallback, MAX_RETURN_COUNT};
 use super::health_check::{check_in_child, classify_load_error};
 use super::model_files::{delete_other_models, verify_files};
 use super::state::{Attempt, Failure, SwitchState, Targets, apply_targets};
-use crate::config::Config;
+use crate::config::{Config, StateFormat};
 use crate::model::integrity::verify_model_files;
 use crate::model::load_model;
 use crate::serve::retry_at_start;
 
-/// Names the kind whose saved attempt this process is to make.
+/// Has the [`Switch`] that this process is to make.
 pub const SWITCH_VARIABLE: &str = "KVMESH_SWITCH";
+
+/// Why the [`super::Driver`] restarts the process.
+#[derive(Clone, Copy)]
+pub enum Switch {
+    /// For the saved attempt of this kind.
+    Attempt(RolloutKind),
+    /// From a [`Fallback`] to the selection. Has the count of consecutive returns.
+    Return(u32),
+}
+
+impl Switch {
+    pub fn format_variable(self) -> String {
+        match self {
+            Self::Attempt(kind) => kind.get_name().to_owned(),
+            Self::Return(count) => count.to_string(),
+        }
+    }
+
+    fn read_variable() -> Option<Self> {
+        let value = std::env::var(SWITCH_VARIABLE).ok()?;
+        let kind = (RolloutKind::ALL.into_iter()).find(|kind| kind.get_name() == value);
+        (kind.map(Self::Attempt)).or_else(|| value.parse().ok().map(Self::Return))
+    }
+
+    pub fn describe_purpose(self) -> String {
+        match self {
+            Self::Attempt(kind) => format!("the {} rollout", kind.get_name()),
+            Self::Return(_) => "another load of the selected model and settings".to_owned(),
+        }
+    }
+}
 
 pub struct Startup {
     /// Without the rollouts.
@@ -29,6 +61,12 @@ pub struct Startup {
     pub(super) operator: Option<PublicKey>,
     /// `None` while it is unreadable.
     pub(super) state: Option<SwitchState>,
+    /// False if the state's file was unreadable or damaged.
+    knows_selection: bool,
+    /// The state format in use, if the box's default was unreadable.
+    assumed_format: Option<StateFormat>,
+    /// Set if the box does not run its selection, or does not know it, and that may end.
+    pub(super) fallback: Option<Fallback>,
     /// Differs from the state's if those have failed to load.
     pub(super) running_targets: Targets,
     pub(super) load_time: Duration,
@@ -41,15 +79,19 @@ impl Startup {
     pub async fn new(
         base_config: Config,
         operator: Option<PublicKey>,
+        assumed_format: Option<StateFormat>,
         program_path: PathBuf,
     ) -> Self {
         let disk = open_disk(&base_config.data_directory);
         let state = retry_at_start(async || SwitchState::load(&disk, operator).await).await;
+        let state = state.inspect_err(|error| {
+            tracing::warn!("ignoring the rollouts until their state is readable: {error}");
+        });
         Self {
-            state: (state.inspect_err(|error| {
-                tracing::warn!("ignoring the rollouts until their state is readable: {error}");
-            }))
-            .ok(),
+            knows_selection: matches!(state, Ok(Some(_))),
+            state: (state.ok()).map(|state| state.unwrap_or(SwitchState::new(operator))),
+            assumed_format,
+            fallback: None,
             base_config,
             operator,
             running_targets: Targets::default(),
@@ -62,18 +104,35 @@ impl Startup {
     /// Returns the model and its configuration. Fails only if the box's own model does not load either.
     pub async fn load_model(&mut self) -> anyhow::Result<(Model, Config)> {
         let start_time = Instant::now();
-        let result = match self.run_attempt().await {
-            Some(result) => Ok(result),
-            None => self.load_selected_model().await,
+        let (result, return_count) = match Switch::read_variable() {
+            Some(Switch::Attempt(kind)) => (self.run_attempt(kind).await, 0),
+            Some(Switch::Return(count)) => (None, count),
+            None => (None, 0),
+        };
+        let (result, should_retry) = match result {
+            Some(result) => (result, false),
+            None => self.load_selected_model(return_count).await?,
         };
         self.load_time = start_time.elapsed();
-        result
+        if should_retry || !self.knows_selection || self.assumed_format.is_some() {
+            self.fallback = Some(Fallback {
+                base_config: self.base_config.clone(),
+                operator: self.operator,
+                assumed_targets: (!should_retry).then(|| self.running_targets.clone()),
+                assumed_format: self.assumed_format,
+                return_count,
+            });
+        }
+        Ok(result)
     }
 
-    async fn run_attempt(&mut self) -> Option<(Model, Config)> {
-        let name = std::env::var(SWITCH_VARIABLE).ok()?;
-        let kind = (RolloutKind::ALL.into_iter()).find(|kind| kind.get_name() == name)?;
-        let state = self.state.as_ref()?;
+    /// Whether the loaded model may be a temporary replacement for one with another fingerprint.
+    pub fn is_fallback(&self) -> bool {
+        self.fallback.is_some()
+    }
+
+    async fn run_attempt(&mut self, kind: RolloutKind) -> Option<(Model, Config)> {
+        let (name, state) = (kind.get_name(), self.state.as_ref()?);
         let Attempt {
             selection,
             required_prompt,
@@ -83,7 +142,7 @@ impl Startup {
         let mut targets = state.get_targets();
         let previous_config = apply_targets(&self.base_config, &targets).ok();
         targets[kind] = selection.target.clone();
-        if let Err(error) = self.verify_targets(&targets).await {
+        if let Err(error) = verify_targets(&self.base_config, &targets).await {
             tracing::warn!("the {name} rollout waits for another download: {error:#}");
             return None;
         }
@@ -117,8 +176,12 @@ impl Startup {
         }
     }
 
-    /// Gives up the rolled-out settings, the model, and then both. The driver tries them again.
-    async fn load_selected_model(&mut self) -> anyhow::Result<(Model, Config)> {
+    /// Gives up the rolled-out settings, the model, and then both. Also returns whether the box is
+    /// to try them again.
+    async fn load_selected_model(
+        &mut self,
+        return_count: u32,
+    ) -> anyhow::Result<((Model, Config), bool)> {
         let selected_targets =
             (self.state.as_ref()).map_or_else(Targets::default, SwitchState::get_targets);
         let remove_target = |kind| {
@@ -134,15 +197,17 @@ impl Startup {
         if was_starting == Some(false) {
             self.save_state().await;
         }
+        let (mut should_retry, base_config) = (false, &self.base_config);
         for targets in [selected_targets, without_settings, without_model] {
             if tried_targets.contains(&targets) {
                 continue;
             }
             let load = async {
                 let config = apply_targets(&self.base_config, &targets)?;
-                // A fallback has another fingerprint, which discards the cache.
-                retry_at_start(async || self.verify_targets(&targets).await).await?;
-                if was_starting == Some(true) {
+                let verification =
+                    retry_at_start(async || verify_targets(base_config, &targets).await);
+                verification.await.inspect_err(|_| should_retry = true)?;
+                if was_starting == Some(true) || return_count > 0 {
                     self.check_model(&config).await?;
                 }
                 let model = retry_at_start(async || self.load_verified_model(&config).await);
@@ -151,14 +216,16 @@ impl Startup {
             match load.await {
                 Ok(result) => {
                     self.running_targets = targets;
-                    return Ok(result);
+                    return Ok((result, should_retry));
                 }
                 Err(error) => tracing::warn!("cannot start with what was rolled out: {error:#}"),
             }
+            // A read error can also begin after the verification.
+            should_retry |= return_count < MAX_RETURN_COUNT;
             tried_targets.push(targets);
         }
         let model = self.load_verified_model(&self.base_config).await?;
-        Ok((model, self.base_config.clone()))
+        Ok(((model, self.base_config.clone()), should_retry))
     }
 
     async fn check_model(&self, config: &Config) -> Result<(), Failure> {
@@ -169,16 +236,7 @@ impl Startup {
         run_blocking(move || check_in_child(&program_path, &config).map(drop)).await
     }
 
-    async fn verify_targets(&self, targets: &Targets) -> anyhow::Result<()> {
-        if !self.base_config.model.follow_rollouts {
-            return Ok(());
-        }
-        let data_directory = self.base_config.data_directory.clone();
-        let target = targets[RolloutKind::Model].clone();
-        run_blocking(move || verify_files(&data_directory, &target)).await
-    }
-
-    /// Checks the box's own model for damage. [`Self::verify_targets`] checks any other.
+    /// Checks the box's own model for damage. [`verify_targets`] checks any other.
     async fn load_verified_model(&self, config: &Config) -> anyhow::Result<Model> {
         tracing::info!("loading and checking the model");
         let is_own_model = config.model.path == self.base_config.model.path;
@@ -203,7 +261,15 @@ impl Startup {
             state.adopt_selection(kind, attempt.selection, &self.base_config);
             state.duration_s = self.load_time.as_secs() as u32;
         }
-        if is_changed && !self.save_state().await {
+        // The attempts that a fallback has made must not count against the next one.
+        for kind in RolloutKind::ALL {
+            let running_id = (state.selections[kind].as_ref())
+                .filter(|selection| selection.target == self.running_targets[kind])
+                .map(|selection| selection.rollout_id);
+            state.attempts[kind]
+                .take_if(|attempt| Some(attempt.selection.rollout_id) == running_id);
+        }
+        if (is_changed && !self.save_state().await) || !self.knows_selection {
             return;
         }
         let data_directory = self.base_config.data_directory.clone();
@@ -226,6 +292,15 @@ impl Startup {
         (result.inspect_err(|error| tracing::warn!("cannot save the rollouts' state: {error}")))
             .is_ok()
     }
+}
+
+pub(super) async fn verify_targets(base_config: &Config, targets: &Targets) -> anyhow::Result<()> {
+    if !base_config.model.follow_rollouts {
+        return Ok(());
+    }
+    let data_directory = base_config.data_directory.clone();
+    let target = targets[RolloutKind::Model].clone();
+    run_blocking(move || verify_files(&data_directory, &target)).await
 }
 
 /// Uses another thread, so that a running mesh keeps responding.

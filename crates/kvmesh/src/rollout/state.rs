@@ -104,14 +104,25 @@ impl Failure {
 }
 
 impl SwitchState {
-    /// `operator` is `None` if it is unknown. A damaged file counts as absent, because the log restores it.
-    pub async fn load(disk: &dyn Disk, operator: Option<PublicKey>) -> io::Result<Self> {
-        let state = STATE_FILE.try_load::<Self>(disk).await?;
-        let state = state.filter(|state| operator.is_none() || state.operator == operator);
-        Ok(state.unwrap_or(Self {
+    pub fn new(operator: Option<PublicKey>) -> Self {
+        Self {
             operator,
             ..Self::default()
-        }))
+        }
+    }
+
+    /// `operator` is `None` if it is unknown. Returns `None` for a damaged file, which the log restores.
+    pub async fn load(disk: &dyn Disk, operator: Option<PublicKey>) -> io::Result<Option<Self>> {
+        let Some(content) = STATE_FILE.read_content(disk).await? else {
+            return Ok(Some(Self::new(operator)));
+        };
+        let state = STATE_FILE.decode_content::<Self>(&content);
+        Ok(state.map(
+            |state| match operator.is_none() || state.operator == operator {
+                true => state,
+                false => Self::new(operator),
+            },
+        ))
     }
 
     pub async fn save(&self, disk: &dyn Disk) -> io::Result<()> {
@@ -187,7 +198,7 @@ pub async fn load_effective_config(base_config: &Config) -> anyhow::Result<Confi
     let disk = open_disk(&base_config.data_directory);
     let credentials = Credentials::load(&disk).await.ok().flatten();
     let state = SwitchState::load(&disk, credentials.as_ref().map(Credentials::operator)).await?;
-    apply_targets(base_config, &state.get_targets())
+    apply_targets(base_config, &state.unwrap_or_default().get_targets())
 }
 
 #[cfg(test)]

@@ -336,6 +336,126 @@ fn transient_read_error_at_a_start_keeps_the_rolled_out_model() {
     }
 }
 
+/// Starts the box so that, after `success_count` successes, opening a path that contains one of
+/// `names` fails with EIO. Deleting the returned file ends the errors.
+fn start_with_read_errors(test_box: &mut TestBox, names: &[&str], success_count: usize) -> String {
+    let flag_path = test_box.write_file("read-errors", "");
+    let condition = Vec::from_iter(names.iter().map(|name| format!("strstr(path, {name:?})")));
+    let condition = condition.join(" || ");
+    let source = format!(
+        "#include <errno.h>\n#include <fcntl.h>\n#include <string.h>\n#include <unistd.h>\n\
+         int open64(const char *path, int flags, int mode) {{ static int count;\n\
+         if (!({condition}) || count++ < {success_count} || access({flag_path:?}, F_OK))\n\
+         return openat(AT_FDCWD, path, flags, mode);\n\
+         errno = EIO; return -1; }}"
+    );
+    let source_path = test_box.write_file("open.c", &source);
+    let library_path = format!("{source_path}.so");
+    let options = ["-shared", "-fPIC", &source_path, "-o", &library_path];
+    assert!(Command::new("cc").args(options).status().unwrap().success());
+    let mut command = create_logging_command(test_box);
+    command.env("LD_PRELOAD", library_path);
+    test_box.start_command(command);
+    flag_path
+}
+
+/// Sends the same long prompt at each call.
+fn count_reused_tokens(test_box: &TestBox) -> u64 {
+    let mut request = create_chat_request(&create_text("rule", 60), "Hello");
+    request["model"] = json!("tiny");
+    let response = test_box.post_json(CHAT_PATH, &request).parse_json();
+    (response["kvmesh"]["local_tokens"].as_u64()).unwrap_or_else(|| panic!("{response}"))
+}
+
+/// Returns a box that has saved blocks of the rolled-out model `tiny`, and their files.
+fn start_building_with_rolled_out_cache() -> (Building, Vec<PathBuf>) {
+    let mut building = Building::start(1, |_, _| {});
+    let path = building.write_model("tiny.gguf", TinyModel::new(1));
+    building.run_rollout(&["model", &path, "--accept-members"]);
+    wait_for_report(&building.boxes[0], "/model_name", "tiny");
+    // The box must not depend on another attempt, which the pause forbids.
+    building.run_rollout(&["pause"]);
+    let test_box = &mut building.boxes[0];
+    assert_eq!(count_reused_tokens(test_box), 0);
+    test_box.wait_until_saved(256);
+    test_box.stop_process(Signal::TERM);
+    let mut paths = test_box.list_block_files();
+    paths.retain(|path| path.extension() == Some("block".as_ref()));
+    assert!(!paths.is_empty());
+    (building, paths)
+}
+
+#[track_caller]
+fn assert_fallback_keeps_files(test_box: &TestBox, block_paths: &[PathBuf]) {
+    assert_eq!(count_log_lines(test_box, "serving stand-in"), 1);
+    test_box.check_answer(&create_text("garden", 300), "question", false);
+    wait_until("the fallback has saved a block", || {
+        let paths = test_box.list_block_files();
+        (paths.iter().any(|path| !block_paths.contains(path))).then_some(())
+    });
+    assert!(block_paths.iter().all(|path| path.exists()));
+}
+
+#[track_caller]
+fn assert_return_reuses_cache(test_box: &TestBox, block_paths: &[PathBuf]) {
+    wait_for_report(test_box, "/model_name", "tiny");
+    assert!(count_reused_tokens(test_box) >= 256);
+    let get_fingerprint_tag =
+        |path: &PathBuf| path.file_name().unwrap().to_str().unwrap()[..16].to_owned();
+    let expected_tag = get_fingerprint_tag(&block_paths[0]);
+    wait_until("the fallback's blocks are deleted", || {
+        let paths = test_box.list_block_files();
+        (paths
+            .iter()
+            .all(|path| get_fingerprint_tag(path) == expected_tag))
+        .then_some(())
+    });
+}
+
+#[test]
+fn long_read_error_at_a_start_keeps_the_cache_and_ends_with_the_rolled_out_model() {
+    let (mut building, block_paths) = start_building_with_rolled_out_cache();
+    let test_box = &mut building.boxes[0];
+    for (names, success_count) in [
+        (&["tiny.gguf"][..], 0),
+        // The errors begin between the verification and the load.
+        (&["tiny.gguf"], 1),
+        (&["selections"], 0),
+    ] {
+        let flag_path = start_with_read_errors(test_box, names, success_count);
+        assert_fallback_keeps_files(test_box, &block_paths);
+        std::fs::remove_file(flag_path).unwrap();
+        assert_return_reuses_cache(test_box, &block_paths);
+        test_box.stop_process(Signal::TERM);
+    }
+}
+
+#[test]
+fn wrong_bytes_in_the_selections_keep_the_cache_and_the_rolled_out_model() {
+    let (mut building, block_paths) = start_building_with_rolled_out_cache();
+    let test_box = &mut building.boxes[0];
+    let path = (test_box.config.data_directory).join("rollout-state/selections");
+    let content = std::fs::read(&path).unwrap();
+    std::fs::write(&path, "damage").unwrap();
+    start_with_log(test_box);
+    assert_fallback_keeps_files(test_box, &block_paths);
+    std::fs::write(&path, content).unwrap();
+    assert_return_reuses_cache(test_box, &block_paths);
+}
+
+#[test]
+fn config_rollout_during_a_fallback_does_not_give_up_the_rolled_out_model() {
+    let (mut building, block_paths) = start_building_with_rolled_out_cache();
+    let flag_path = start_with_read_errors(&mut building.boxes[0], &["tiny.gguf"], 0);
+    building.run_rollout(&["config", &format!("{BUDGET_KEY}=500000000")]);
+    let test_box = &building.boxes[0];
+    wait_for_report(test_box, "/rollouts/1/phase", "disk_error");
+    assert_fallback_keeps_files(test_box, &block_paths);
+    std::fs::remove_file(flag_path).unwrap();
+    wait_for_report(test_box, "/cache_budget_bytes", 500_000_000);
+    assert_return_reuses_cache(test_box, &block_paths);
+}
+
 #[test]
 fn model_that_crashes_a_later_start_is_given_up_at_the_next() {
     let mut building = Building::start(1, |_, _| {});
