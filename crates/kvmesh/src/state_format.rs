@@ -80,7 +80,7 @@ mod tests {
         std::fs::write(&path, "\"cnded\"").unwrap();
         assert_eq!(
             load_default_state_format(directory).await,
-            StateFormat::Coded
+            Some(StateFormat::Coded)
         );
         assert_eq!(std::fs::read(&path).unwrap(), b"\"coded\"");
         // A file beyond the disk's size limit fails every read.
@@ -88,9 +88,10 @@ mod tests {
             .unwrap()
             .set_len(1 << 30)
             .unwrap();
+        let format = load_default_state_format(directory).await;
         assert_eq!(
-            load_default_state_format(directory).await,
-            StateFormat::Coded
+            (format, format.unwrap_or_default()),
+            (None, StateFormat::Coded)
         );
     }
 
@@ -102,10 +103,10 @@ mod tests {
                 let directory = directory.path();
                 std::fs::create_dir(directory.join("blocks")).unwrap();
                 if expected == StateFormat::Coded {
-                    assert_eq!(load_default_state_format(directory).await, expected);
+                    assert_eq!(load_default_state_format(directory).await, Some(expected));
                 }
                 std::fs::write(directory.join(path), content).unwrap();
-                assert_eq!(load_default_state_format(directory).await, expected);
+                assert_eq!(load_default_state_format(directory).await, Some(expected));
             }
         }
     }
