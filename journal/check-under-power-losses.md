@@ -58,7 +58,7 @@ Two of the 153 had a dev build of 0.4.0. After the roster's move, the 40 cases o
 | --- | --- |
 | A removed zone's running boxes stayed current | Fixed (W230) |
 | A rollout ended the running answer of a box with sharing off | Fixed (H232) |
-| During a rollout's restart, a short prompt waited 39 s for a long answer | Narrowed (P233): the box first waits for a gap. One with sharing off does not |
+| During a rollout's restart, a short prompt waited 39 s for a long answer | Fixed (P233) |
 | `cache.budget_bytes=2` emptied every cache, and a later setting spread a paused one | Both are refused now |
 | `revoke ID --zone NAME` changes nothing while that zone is unreachable, so the other zones still admit a stolen gateway | Open. It exits with 1, and works through a box of that zone |
 | `zone remove` is undone only by `zone create --gateway` through a box of that zone | Not in the guide |

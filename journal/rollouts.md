@@ -52,7 +52,7 @@ Under systemd in a machine with 512 MB (`check_rollout` of `test-systemd.sh`), t
 - With sharing off, a box first restarted at a fixed time, so that no packet depended on a request. That ended one of five long answers with a 503 (H232).
   A second fixed time for the mesh's return would have kept the box off the mesh for 15 minutes. It now finishes its answers, after a secret exponential delay whose mean is four load times.
   An answer that runs for t more seconds changes the likelihood of any restart time by at most e^(t / mean), once per rollout.
-- A box that was never idle stopped accepting requests in the middle of a long answer, so a short prompt waited 39 s instead of interrupting it (P233). It now first waits as long again for any gap between requests.
+- A box that was never idle stopped accepting requests in the middle of a long answer, so a short prompt waited 39 s instead of interrupting it (P233). It now accepts requests until an instant without any, for up to 15 minutes.
 - A read error at a start made a box fall back to its own model, which discarded its cache. Retrying for half a second only narrowed that ([L250](bugs/L250-read-error-ends-a-rolled-out-model.md)).
 - A second `rollout config` silently resumed a paused one, because an entry has all settings. It is now refused.
 

@@ -43,7 +43,9 @@ use crate::tls::ServerCertificate;
 /// The key of a box that is not enrolled. It salts the keys of private blocks.
 const LOCAL_KEY_PATH: &str = "state/local-key.v1";
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(20);
-/// For the answers that are running when a rollout restarts the box.
+/// A box whose requests overlap for this long stops accepting them, so that a rollback still applies.
+const GAP_TIMEOUT: Duration = Duration::from_secs(900);
+/// For the answers that are running then.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(900);
 const START_ATTEMPT_COUNT: u32 = 3;
 const START_RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -255,9 +257,16 @@ pub async fn run_server(
     };
     let serve_until_switch = async {
         let mut connections = std::pin::pin!(serve_connections(listener, server));
+        let wait_for_restart = async {
+            let switch = rollout_driver.wait_for_switch().await;
+            // A drain would make a short prompt wait for a long answer that it could interrupt.
+            tracing::info!("waiting for a gap between requests");
+            let _ = tokio::time::timeout(GAP_TIMEOUT, shutdown.wait_for_gap()).await;
+            switch
+        };
         let switch = tokio::select! {
             biased;
-            switch = rollout_driver.wait_for_switch() => switch,
+            switch = wait_for_restart => switch,
             () = &mut connections => unreachable!("the connections end only after a drain"),
         };
         tracing::info!("restarting for {}", switch.describe_purpose());

@@ -29,8 +29,8 @@ const MAX_START_COUNT: u32 = 5;
 /// The limits of [`Driver::get_idle_time`].
 const MIN_IDLE_TIME: Duration = Duration::from_secs(1);
 const MAX_IDLE_TIME: Duration = Duration::from_secs(120);
-/// After this many idle times, any gap between requests suffices. After as many again, the box stops
-/// accepting requests until its answers have ended.
+/// After this many idle times, any gap between requests suffices. After as many again, the box saves
+/// its attempt while it answers, so that it can restart in a gap that no poll would see.
 const DEFERRAL_FACTOR: u32 = 10;
 /// Other boxes wait for the first wave's reports for this many of their idle times.
 const REPORT_TIMEOUT_FACTOR: u32 = 3 * DEFERRAL_FACTOR;
@@ -217,7 +217,7 @@ impl Driver {
             true => now,
             false => now + draw_secret_delay(idle_time),
         });
-        // A drain makes short prompts wait behind a long answer, so the box first waits for a gap.
+        // The box follows no pause once its attempt is saved, so it first polls for a gap.
         let deferral_count = (now.saturating_duration_since(due_time))
             .div_duration_f64(idle_time * DEFERRAL_FACTOR) as u32;
         let idle_duration = self.shutdown.get_idle_duration();

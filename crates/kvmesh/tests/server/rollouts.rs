@@ -264,6 +264,35 @@ fn busy_box_keeps_accepting_requests_until_a_gap() {
 }
 
 #[test]
+fn prompt_does_not_wait_behind_an_open_request_before_a_switch() {
+    let building = Building::start(1, |_, config| {
+        config.mesh.sharing = false;
+        // The first answer below outlasts the test, unless its client hangs up.
+        config.lab.stand_in.as_mut().unwrap().decode_time_s = Some(0.5);
+    });
+    let test_box = &building.boxes[0];
+    let mut request = create_chat_request("rules", "Tell a long story");
+    (request["max_tokens"], request["stream"]) = (json!(4000), json!(true));
+    let body = request.to_string();
+    let mut stream = TcpStream::connect(test_box.url.trim_start_matches("http://")).unwrap();
+    let length = body.len();
+    write!(
+        stream,
+        "POST {CHAT_PATH} HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: {length}\r\n\r\n{body}"
+    )
+    .unwrap();
+    building.run_rollout(&["config", "http.queue_capacity=9", "--accept-members"]);
+    wait_until("the box has saved its attempt", || {
+        let texts = ["waiting for a gap", "restarting for"];
+        (texts.iter().any(|text| count_log_lines(test_box, text) > 0)).then_some(())
+    });
+    test_box.check_answer("rules", "question", false);
+    assert_eq!(count_log_lines(test_box, "restarting for"), 0);
+    drop(stream);
+    wait_for_report(test_box, "/rollouts/0/phase", "done");
+}
+
+#[test]
 fn log_that_has_lost_the_latest_entry_does_not_undo_it() {
     let mut building = Building::start(1, |_, _| {});
     let records_path = building.boxes[0].config.data_directory.join("records");
