@@ -15,6 +15,7 @@ use kvmesh_platform::Disk;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::model_files::link_files;
+use super::named_templates::NamedTemplateCheck;
 use super::published_prompt::PublishedPrompt;
 use super::startup::{Startup, Switch, run_blocking};
 use super::state::{Attempt, Failure, PerKind, Selection, SwitchState, apply_targets};
@@ -105,7 +106,7 @@ impl Driver {
             switch = &mut fallback_end => return switch,
         };
         let (mut log_changes, mut mesh_changes) = (mesh.log().subscribe(), mesh.subscribe());
-        let mut views = None;
+        let (mut views, mut name_check) = (None, NamedTemplateCheck::default());
         loop {
             let read_views = || RolloutKind::ALL.map(|kind| RolloutView::read(&mesh, kind));
             let mut status = RolloutStatus::default();
@@ -113,11 +114,20 @@ impl Driver {
                 if is_outdated(&mesh, &state, view) {
                     continue;
                 }
-                let (report, is_due) = self.advance_rollout(&mesh, &mut state, view).await;
+                let (mut report, is_due) = self.advance_rollout(&mesh, &mut state, view).await;
                 if is_due {
                     return Switch::Attempt(view.kind);
                 }
                 (status.details.notes).extend(self.list_notes(&state, view, report.phase));
+                if report.phase == Phase::Done && may_change_context(&view.rollout.target) {
+                    name_check.update_results(&self.node, &mesh).await;
+                    let context_tokens = self.node.model_info().context_tokens;
+                    if let Some(note) = name_check.describe_unusable_names(context_tokens) {
+                        report.phase = Phase::DoneWithShortContext;
+                        status.details.notes.retain(|earlier| *earlier != note);
+                        status.details.notes.push(note);
+                    }
+                }
                 status.reports.push(report);
                 (status.details.paused_kinds).extend(view.is_paused().then_some(view.kind));
             }
@@ -401,6 +411,14 @@ fn is_outdated(mesh: &Mesh, state: &SwitchState, view: &RolloutView) -> bool {
                     .log()
                     .read(|register| register.contains(&selection.entry_id))
         })
+}
+
+/// The default context depends on the memory that the model's state takes.
+fn may_change_context(target: &Target) -> bool {
+    !target.files.is_empty()
+        || ["model.context_tokens", "model.state_format"]
+            .iter()
+            .any(|key| target.settings.contains_key(*key))
 }
 
 /// Whether the resident has chosen every setting that `rollout` changes, so that the box tests none.

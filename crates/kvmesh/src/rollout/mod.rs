@@ -5,6 +5,7 @@ mod driver;
 mod fallback;
 pub mod health_check;
 mod model_files;
+mod named_templates;
 mod published_prompt;
 pub mod settings;
 mod startup;

@@ -23,11 +23,16 @@ pub enum Phase {
     Failed(FailureCause),
     /// Only in the building view.
     Unknown,
+    DoneWithShortContext,
 }
 
 impl Phase {
+    pub fn is_done(self) -> bool {
+        matches!(self, Self::Done | Self::DoneWithShortContext)
+    }
+
     pub fn is_final(self) -> bool {
-        matches!(self, Self::Done | Self::Declined | Self::Failed(_))
+        self.is_done() || matches!(self, Self::Declined | Self::Failed(_))
     }
 
     pub fn is_failure(self) -> bool {
@@ -37,6 +42,7 @@ impl Phase {
     pub fn get_description(self) -> &'static str {
         match self {
             Self::Done => "done",
+            Self::DoneWithShortContext => "done, but a named template does not fit the context",
             Self::Declined => "overridden by the resident",
             Self::Waiting => "waiting to switch",
             Self::Downloading => "downloading",

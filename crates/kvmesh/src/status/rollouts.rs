@@ -175,7 +175,7 @@ impl RolloutProgress {
     }
 
     fn update_summary(&mut self) {
-        self.done_count = self.count_boxes(|phase| phase == Phase::Done);
+        self.done_count = self.count_boxes(Phase::is_done);
         self.failed_count = self.count_boxes(Phase::is_failure);
         let mut state = match (self.state, self.remaining_time_s) {
             (RolloutState::Paused, _) => "paused by the operator".to_owned(),

@@ -581,6 +581,33 @@ fn context_that_is_too_short_for_a_client_profile_is_not_adopted() {
 }
 
 #[test]
+fn context_that_is_too_short_for_a_named_template_is_reported() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("tiny.gguf");
+    TinyModel::new(1).write_file(&path);
+    let building = Building::start(1, |_, config| {
+        (config.model.path, config.lab.stand_in) = (Some(path.clone()), None);
+    });
+    let test_box = &building.boxes[0];
+    for (title, word_count) in [("recipes", 60), ("greeting", 2)] {
+        let path = test_box.write_file(&format!("{title}.txt"), &create_text("rule", word_count));
+        test_box.run_json_command(&["template", "name", &path, "--yes"]);
+    }
+    building.run_rollout(&["config", "model.context_tokens=256", "--accept-members"]);
+    let status = wait_for_report(test_box, "/rollouts/0/phase", "done_with_short_context");
+    let notes = status["rollouts"]["notes"].to_string();
+    assert!(
+        notes.contains("recipes:") && !notes.contains("greeting"),
+        "{notes}"
+    );
+    let progress = building.wait_for_state("finished");
+    assert_eq!(progress["done_count"], 1);
+    assert_eq!(progress["phases"][0]["phase"], "done_with_short_context");
+    building.run_rollout(&["rollback"]);
+    wait_for_report(test_box, "/rollouts/0/phase", "done");
+}
+
+#[test]
 fn calibration_travels_with_its_model_and_a_resident_may_decline_both() {
     let building = Building::start(3, |index, config| config.model.follow_rollouts = index != 1);
     let path = building.write_model("tiny.gguf", TinyModel::new(1));
