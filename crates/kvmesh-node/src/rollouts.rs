@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
@@ -10,8 +11,13 @@ use kvmesh_log::Entry;
 use kvmesh_log::rollouts::{Outcome, Rollout, RolloutKind, WaveReport, Waves, get_rollout};
 use kvmesh_net::mesh::{MemberTopic, Mesh, MeshChange, MeshError, Urgency};
 use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::time::{Instant, sleep_until};
 
 use crate::distribution::{DEFAULT_AIRTIME_SHARE, Files};
+
+/// A box whose log has no model rollout deletes its downloads after this uptime. They are a former
+/// operator's. One who has only changed keys may roll them out again, which would take days anew.
+const UNLISTED_FILE_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
 
 pub struct RolloutView {
     pub kind: RolloutKind,
@@ -81,6 +87,7 @@ pub async fn wait_for_wave_change(changes: &mut UnboundedReceiver<MeshChange>) {
 pub(crate) async fn require_model_files(mesh: Mesh, files: Files) {
     let (mut log_changes, mut mesh_changes) = (mesh.log().subscribe(), mesh.subscribe());
     let mut previous_shares = None;
+    let expiry_time = Instant::now() + UNLISTED_FILE_LIFETIME;
     loop {
         if let Some(view) = RolloutView::read(&mesh, RolloutKind::Model) {
             let rollout = &view.rollout;
@@ -101,6 +108,9 @@ pub(crate) async fn require_model_files(mesh: Mesh, files: Files) {
             biased;
             Ok(()) = log_changes.changed() => {}
             () = wait_for_wave_change(&mut mesh_changes) => {}
+            () = sleep_until(expiry_time), if previous_shares.is_none() => {
+                files.set_required_files(previous_shares.insert(BTreeMap::new()).clone());
+            }
         }
         while mesh_changes.try_recv().is_ok() {}
     }

@@ -167,6 +167,24 @@ fn holders_repair_only_their_damaged_chunks() {
 }
 
 #[test]
+fn files_that_the_log_does_not_list_are_deleted_after_a_week() {
+    run_simulation(async {
+        let (mut mesh, file) = (
+            TestMesh::start(1, Settings::default()).await,
+            TestFile::new(200_000),
+        );
+        file.add_to_mesh(&mesh, 1.0).await;
+        file.wait_until_complete(&mesh, [0]).await;
+        mesh.restart_node(0).await;
+        for (day_count, expected_file_count) in [(6, 2), (2, 0)] {
+            sleep_seconds(day_count * 86_400).await;
+            let paths = mesh.network.get_disk(0).list_paths(FILE_DIRECTORY);
+            assert_eq!(paths.len(), expected_file_count, "{paths:?}");
+        }
+    });
+}
+
+#[test]
 fn excess_bytes_do_not_count_as_a_complete_file() {
     run_simulation(async {
         let (mesh, file) = (
