@@ -42,12 +42,17 @@ impl ProfilePublisher {
         };
         let publish = async move {
             let register = operator.read_snapshot(&mesh).await?.register;
-            let sign_version = |version: u64| {
-                let text = profiles[version as usize - 1].encode();
+            let sign_content = |profile: &ClientProfile| {
                 let (key_pair, time_ms) = (operator.key_pair(), profiles.len() as u64);
+                let text = profile.encode();
                 sign_profile(key_pair, &register, &name, Some(&text), time_ms, [0; 16])
             };
-            let change = sign_version(sign_version(1)?.version)?.change;
+            let version = sign_content(&profiles[0])?.version;
+            // The task outlives PUBLICATION_TIMEOUT, so a later publication may have signed its version.
+            let Some(profile) = profiles.get(version as usize - 1) else {
+                return Ok(());
+            };
+            let change = sign_content(profile)?.change;
             Ok(operator.submit_site_change(&mesh, &change).await?)
         };
         let _ = timeout(PUBLICATION_TIMEOUT, cluster.run_on_node(node, publish)).await;
