@@ -33,6 +33,8 @@ pub struct Evidence {
     pub removal_cause_periods: Vec<(usize, std::ops::Range<f64>)>,
     /// Those with read errors.
     pub read_error_periods: Vec<(usize, std::ops::Range<f64>)>,
+    /// The nodes that joined late, or got an old or empty disk, and so lacked the published texts.
+    pub text_losses: Vec<Timed<usize>>,
     /// Of the first revocation or forgery.
     pub trust_loss_time_s: Option<f64>,
     /// Each with the time at which it began.

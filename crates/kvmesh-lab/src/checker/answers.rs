@@ -8,7 +8,7 @@ use kvmesh_node::TokenSources;
 
 use super::Run;
 use super::prompts::{describe_prompt, get_wait_end_s, group_prompts_by_node};
-use super::templates::{get_template_wait_end_s, is_cut_off};
+use super::templates::{get_template_wait_end_s, is_cut_off, may_lack_texts};
 use crate::evidence::{PromptEvidence, PromptOutcome, Timed};
 
 const MAX_FALLBACK_DELAY_S: f64 = 2.0;
@@ -84,6 +84,12 @@ pub(super) fn find_unanswered_prompts(run: &Run) -> Vec<String> {
             PromptOutcome::Failed { cause }
                 if cause.contains("could not check for newer templates")
                     && is_cut_off(run, prompt) =>
+            {
+                return None;
+            }
+            PromptOutcome::Failed { cause }
+                if cause.contains("could not download within a minute")
+                    && may_lack_texts(run, prompt.node, prompt.finished_s) =>
             {
                 return None;
             }
@@ -206,13 +212,38 @@ fn measure_idle_time_s(
     };
     let start_s = start_s.max(get_template_wait_end_s(run, prompt));
     let (_, own_time_s) = measure_own_wait(run, prompts, prompt, start_s);
-    let idle_time_s = own_time_s - compute_local_ttft_s(run, sources);
+    let idle_time_s = own_time_s
+        - compute_local_ttft_s(run, sources)
+        - sum_withheld_engine_time_s(run, prompts, prompt, start_s);
     // The tokens of a discarded run are not in `sources`.
     measure_prompt_delay(run, prompts, prompt)
         .filter(run.is_restart_justified)
         .map_or(idle_time_s, |delay| {
             idle_time_s.min(delay.delay_s - delay.discarded_time_s)
         })
+}
+
+/// An earlier prompt that waits for its template uses the engine meanwhile, but its client sees the
+/// end only after that wait. Returns how long after `start_s` such prompts may have used the engine.
+fn sum_withheld_engine_time_s(
+    run: &Run,
+    prompts: &[&PromptEvidence],
+    prompt: &PromptEvidence,
+    start_s: f64,
+) -> f64 {
+    let end_s = get_wait_end_s(prompt);
+    let measure_engine_time_s = |other: &&PromptEvidence| {
+        let wait_s = (get_template_wait_end_s(run, other) - start_s).max(0.0);
+        let PromptOutcome::Answered { sources, .. } = &other.outcome else {
+            return wait_s;
+        };
+        let decode_time_s = other.request.max_tokens as f64 * CALIBRATED_DECODE_TIME.as_secs_f64();
+        wait_s.min(compute_local_ttft_s(run, sources) + decode_time_s)
+    };
+    (prompts.iter())
+        .filter(|other| other.sent_s < prompt.sent_s && other.finished_s > end_s)
+        .map(measure_engine_time_s)
+        .sum()
 }
 
 /// Returns the start and the total length of the parts of `prompt`'s wait from `start_s` on that no

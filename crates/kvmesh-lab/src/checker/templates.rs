@@ -8,6 +8,8 @@ use crate::evidence::{PromptEvidence, PromptOutcome, TemplateVersion};
 
 /// A connected box has every confirmed change within this time.
 const MAX_PROPAGATION_S: f64 = 60.0;
+/// A box that reconnects has every change within this time.
+const MAX_RECONNECTION_S: f64 = 30.0;
 /// A request waits at most this long, for a text or from the start of its box.
 const MAX_TEMPLATE_WAIT_S: f64 = 60.0;
 /// A request with tools waits at most this long for the text of a client profile.
@@ -181,6 +183,22 @@ pub(super) fn is_cut_off(run: &Run, prompt: &PromptEvidence) -> bool {
             .all(is_unreachable)
 }
 
+/// Whether `node` lost its texts, and could not download them before `end_s`. One connected peer
+/// does not suffice, because it serves no text until it reaches a third box.
+pub(super) fn may_lack_texts(run: &Run, node: usize, end_s: f64) -> bool {
+    let losses =
+        (run.evidence.text_losses.iter()).filter(|loss| loss.value == node && loss.time_s <= end_s);
+    let Some(loss_s) = losses.map(|loss| loss.time_s).reduce(f64::max) else {
+        return false;
+    };
+    let is_connected_peer = |other: &usize| {
+        let periods = (run.timeline).subtract_outages([node, *other], vec![loss_s..end_s]);
+        *other != node
+            && (periods.iter()).any(|period| period.end - period.start > MAX_RECONNECTION_S)
+    };
+    (run.settings.get_zone_nodes(node).filter(is_connected_peer)).count() < 2
+}
+
 /// Until when the first token of `prompt` may wait for a current template. Without a recent fault
 /// or edit, that is the time at which the prompt was sent.
 pub(super) fn get_template_wait_end_s(run: &Run, prompt: &PromptEvidence) -> f64 {
@@ -192,16 +210,17 @@ pub(super) fn get_template_wait_end_s(run: &Run, prompt: &PromptEvidence) -> f64
     let is_pending = |version: &TemplateVersion| {
         version.submitted_s <= end_s && prompt.sent_s <= version.confirmed_s + MAX_PENDING_EDIT_S
     };
-    let max_wait_s = if versions.iter().any(is_pending) {
-        MAX_TEMPLATE_WAIT_S
-    } else if run.timeline.was_separated(
-        prompt.node,
-        &(prompt.sent_s - MAX_UNNOTICED_OUTAGE_S..end_s),
-    ) {
-        MAX_OUTAGE_WAIT_S
-    } else {
-        0.0
-    };
+    let max_wait_s =
+        if versions.iter().any(is_pending) || may_lack_texts(run, prompt.node, prompt.sent_s) {
+            MAX_TEMPLATE_WAIT_S
+        } else if run.timeline.was_separated(
+            prompt.node,
+            &(prompt.sent_s - MAX_UNNOTICED_OUTAGE_S..end_s),
+        ) {
+            MAX_OUTAGE_WAIT_S
+        } else {
+            0.0
+        };
     list_return_times_s(run, prompt.node, 0.0)
         .filter(|time_s| *time_s <= prompt.sent_s)
         .map(|time_s| time_s + MAX_TEMPLATE_WAIT_S)

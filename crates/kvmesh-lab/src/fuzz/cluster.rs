@@ -297,6 +297,12 @@ impl<'a> FaultyCluster<'a> {
         evidence.removal_cause_periods = self.case.list_removal_cause_periods(true);
         evidence.read_error_periods = self.case.list_removal_cause_periods(false);
         evidence.trust_loss_time_s = self.case.find_trust_loss_time_s();
+        for injection in &self.case.injections {
+            if let Action::LateJoin { node } | Action::RestoreDisk { node, .. } = injection.action {
+                let (time_s, value) = (injection.at_s, node);
+                evidence.text_losses.push(Timed { time_s, value });
+            }
+        }
         for change in self.change_log.changes.borrow().iter() {
             let time_s = (change.signing_time - self.origin).as_secs_f64();
             match (&change.subject, &change.texts) {
@@ -321,16 +327,7 @@ impl<'a> FaultyCluster<'a> {
             return;
         };
         let timeline = Timeline::new(&self.settings.scenario, evidence);
-        let select_node = |injection: &Injection| match injection.action {
-            Action::LateJoin { node } | Action::RestoreDisk { node, .. } => Some(node),
-            _ => None,
-        };
-        let rejoining_nodes: Vec<_> = self
-            .case
-            .injections
-            .iter()
-            .filter_map(select_node)
-            .collect();
+        let rejoining_nodes = Vec::from_iter(evidence.text_losses.iter().map(|loss| loss.value));
         revocation.check_delays(&timeline, evidence.end_s, &rejoining_nodes, &self.findings);
         let checker = ContactChecker {
             evidence,

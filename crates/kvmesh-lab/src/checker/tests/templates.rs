@@ -127,6 +127,45 @@ fn only_a_recent_start_excuses_a_wait_for_the_template() {
 }
 
 #[test]
+fn only_a_lost_text_without_two_connected_peers_excuses_a_download_timeout() {
+    for (has_lost_texts, partition, expected) in [
+        (true, &[REQUESTER, 8][..], &[][..]),
+        (true, &[REQUESTER, 8, 7], &[Unanswered]),
+        (false, &[REQUESTER, 8], &[Unanswered]),
+    ] {
+        let mut fixture = create_fixture(-900.0, None);
+        let cause = "a newer text, which this box could not download within a minute".into();
+        fixture.evidence.prompts[0].outcome = PromptOutcome::Failed { cause };
+        fixture.add_fault(50.0, FaultAction::Link(LinkFault::Partition), partition);
+        let (time_s, value) = (60.0, REQUESTER);
+        (fixture.evidence.text_losses).extend(has_lost_texts.then_some(Timed { time_s, value }));
+        fixture.assert_violations(expected);
+    }
+}
+
+#[test]
+fn a_withheld_answer_excuses_only_its_engine_time() {
+    for (computed_tokens, expected) in [(860, &[][..]), (430, &[SlowFallback])] {
+        let mut fixture = create_fixture(-900.0, Some(2));
+        fixture.settings.node_policy = kvmesh_node::Policy::DEFAULT;
+        fixture.add_fault(89.0, FaultAction::Kill, &[REQUESTER]);
+        fixture.add_fault(90.0, FaultAction::Start, &[REQUESTER]);
+        let withheld = &mut fixture.evidence.prompts[0];
+        (withheld.line, withheld.at_s, withheld.sent_s) = (1, 99.0, 99.0);
+        (withheld.finished_s, withheld.outcome) = (150.0, create_answer(51.0, true));
+        if let PromptOutcome::Answered { sources, .. } = &mut withheld.outcome {
+            sources.computed_tokens = computed_tokens;
+        }
+        fixture.evidence.prompts.push(PromptEvidence {
+            finished_s: 120.0,
+            outcome: create_answer(20.0, true),
+            ..create_prompt()
+        });
+        fixture.assert_violations(expected);
+    }
+}
+
+#[test]
 fn fetching_a_client_profile_is_reported() {
     let template_token_count = MARKED_TEXT.split_whitespace().count() + 1;
     for (extra_count, expected) in [(0, &[][..]), (1, &[Privacy])] {
