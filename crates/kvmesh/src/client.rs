@@ -54,6 +54,11 @@ pub struct ClientOptions {
 #[error("{0}")]
 pub struct UnconfirmedError(String);
 
+/// The message of another response with the status 409.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct ConflictError(String);
+
 pub struct Client {
     pub url: String,
     /// The API key, the owner's token or the operator's.
@@ -234,6 +239,9 @@ impl Client {
         match error.as_str().or(error["message"].as_str()) {
             Some(message) if error["code"] == UNCONFIRMED_CODE => {
                 bail!(UnconfirmedError(sanitize_text(message)))
+            }
+            Some(message) if parts.status == StatusCode::CONFLICT => {
+                bail!(ConflictError(sanitize_text(message)))
             }
             Some(message) => bail!("{}", sanitize_text(message)),
             None => bail!("{} answered with status {}", self.url, parts.status),

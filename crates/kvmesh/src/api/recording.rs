@@ -92,7 +92,8 @@ impl Recorder {
             RecordingRequest::Stop { id } => (id, true),
         };
         let Some(mut session) = self.lock_session().filter(|session| session.id == id) else {
-            let message = "the recording has ended, because another one began, the box restarted, or this command was paused";
+            let message =
+                "the recording has ended, because another one began, or this command was paused";
             return Err(ApiError::new(StatusCode::CONFLICT, message));
         };
         let is_active = !is_final && session.deadline > Instant::now();

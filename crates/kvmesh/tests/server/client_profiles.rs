@@ -44,6 +44,30 @@ fn write_requests(test_box: &TestBox) -> [String; 2] {
 }
 
 #[test]
+fn recording_continues_after_a_restart_of_the_box() {
+    let mut test_box = start_box();
+    let directory = test_box.directory.path().join("recordings");
+    let directory_option = format!("--output-directory={}", directory.display());
+    let arguments = ["client", "record", &directory_option, "--count=2"];
+    let mut recorder = test_box.create_command(&arguments).spawn().unwrap();
+    for (home, file_name) in [("alpha", "request-001.json"), ("beta", "request-002.json")] {
+        if home == "beta" {
+            test_box.stop_process(Signal::TERM);
+            test_box.start_process();
+        }
+        wait_until("the box is recording", || {
+            test_box.get_json("/status")["recording_time_s"].as_u64()
+        });
+        send_request(&test_box, home);
+        wait_until("the request is saved", || {
+            let content = std::fs::read_to_string(directory.join(file_name)).ok()?;
+            content.contains(home).then_some(())
+        });
+    }
+    assert!(recorder.wait().unwrap().success());
+}
+
+#[test]
 fn recorded_profile_is_previewed_published_replaced_and_removed() {
     let test_box = start_box();
     let directory = test_box.directory.path().join("recordings");

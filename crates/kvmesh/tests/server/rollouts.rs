@@ -246,6 +246,28 @@ fn box_with_sharing_off_finishes_its_answer_before_it_switches() {
 }
 
 #[test]
+fn client_recording_continues_after_a_switch() {
+    let building = Building::start(1, |_, _| {});
+    let test_box = &building.boxes[0];
+    let directory = test_box.directory.path().join("recordings");
+    let directory_option = format!("--output-directory={}", directory.display());
+    let arguments = ["client", "record", &directory_option, "--count=1"];
+    let mut recorder = test_box.create_command(&arguments).spawn().unwrap();
+    let wait_until_recording = || {
+        wait_until("the box is recording", || {
+            try_request(&format!("{}/status", test_box.url), None)?["recording_time_s"].as_u64()
+        })
+    };
+    wait_until_recording();
+    building.run_rollout(&["config", "http.queue_capacity=9", "--accept-members"]);
+    wait_for_report(test_box, "/rollouts/0/phase", "done");
+    wait_until_recording();
+    test_box.check_answer("rules", "question", false);
+    assert!(recorder.wait().unwrap().success());
+    assert!(directory.join("request-001.json").exists());
+}
+
+#[test]
 fn busy_box_keeps_accepting_requests_until_a_gap() {
     let building = Building::start(1, |_, _| {});
     let test_box = &building.boxes[0];
