@@ -1,5 +1,7 @@
 //! Detects an answer that would repeat itself until the context is full, so that no turn could follow.
 
+use std::collections::BTreeSet;
+
 use kvmesh_engine::{OutputFormat, Sampling, ToolCall};
 use serde_json::Value;
 
@@ -76,8 +78,9 @@ impl RepetitionDetector {
             && prompt_tokens + 2 * answer_tokens >= self.context_tokens
             && answer_tokens.is_multiple_of(CHECK_INTERVAL_TOKENS)
             && (find_period(&self.text).is_some()
-                || (self.text_without_numbers.as_deref().and_then(find_period))
-                    .is_some_and(has_words))
+                || self.text_without_numbers.as_deref().is_some_and(|text| {
+                    (find_period(text).or_else(|| find_repeated_lines(text))).is_some_and(has_words)
+                }))
     }
 }
 
@@ -111,6 +114,20 @@ fn find_period(text: &[u8]) -> Option<&[u8]> {
     })
 }
 
+/// Returns the last complete lines of `text` that repeat earlier ones, in any order, if they make up
+/// at least a quarter of it.
+fn find_repeated_lines(text: &[u8]) -> Option<&[u8]> {
+    let (mut seen_lines, mut start, mut end) = (BTreeSet::new(), 0, 0);
+    let lines = text.split_inclusive(|byte| *byte == b'\n');
+    for line in lines.filter(|line| line.ends_with(b"\n")) {
+        end += line.len();
+        if seen_lines.insert(line) {
+            start = end;
+        }
+    }
+    (end - start >= MIN_REPEATED_BYTES.max(text.len() / 4)).then(|| &text[start..end])
+}
+
 #[cfg(test)]
 mod tests {
     use kvmesh_engine::ToolSchema;
@@ -134,6 +151,19 @@ mod tests {
             let mut detector = RepetitionDetector::new(1024, &sampling);
             detector.push_bytes((start.to_owned() + &items).as_bytes());
             assert_eq!(detector.is_runaway(100, 512), is_runaway, "{start}");
+        }
+    }
+
+    #[test]
+    fn lines_that_recur_in_a_varying_order_are_a_repetition_until_a_new_one() {
+        let words = ["moon", "earth", "stars", "wind", "sun"];
+        let create_line = |index: usize| format!("The {} is bright.\n", words[index.isqrt() % 5]);
+        let lines = String::from_iter((0..60).map(create_line));
+        for (ending, is_runaway) in [("The", true), ("The end.\n", false)] {
+            let mut detector = RepetitionDetector::new(1024, &Sampling::default());
+            detector.push_bytes((lines.clone() + ending).as_bytes());
+            assert_eq!(find_period(&detector.text), None);
+            assert_eq!(detector.is_runaway(100, 512), is_runaway, "{ending}");
         }
     }
 
