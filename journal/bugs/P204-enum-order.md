@@ -11,3 +11,6 @@
 | **Compare `enum` and `required` as sets, and render the profile's order** | JSON Schema defines both as sets, so nothing is added or dropped. Validation still uses the request's own schema |
 
 **Test.** `order_of_a_schemas_sets_is_that_of_the_profile`. `bench measure applications` gives the two installations different hash seeds.
+
+**Review against "equals exactly".** The grammar and the validator get the request's tools before any reordering, so no call's validity depends on the profile. Repeated values count, and `const`, `default`, `examples` and the items of an `enum` keep their order.
+The profile publishes the order of the first recording, which the preview prints. A household's order never leaves its box.

@@ -3,14 +3,15 @@
 use kvmesh_engine::{Message, Role};
 use serde_json::Value;
 
-use crate::profile::{ClientProfile, PARAGRAPH_SEPARATOR, format_canonical_tool, get_tool_name};
+use crate::open_enums::match_tool;
+use crate::profile::{ClientProfile, PARAGRAPH_SEPARATOR, get_tool_name};
 
 /// The parts of one request that equal those of a profile.
 #[derive(Debug, PartialEq, Eq)]
 pub struct ProfileMatch {
     /// The length of the public paragraphs, without the separator after them.
     paragraph_bytes: usize,
-    /// For each tool of the request, its index and its definition in the profile.
+    /// For each tool of the request, its index in the profile, and its definition as it is rendered.
     public_tools: Vec<Option<(usize, Value)>>,
     /// Of all public parts.
     pub matched_bytes: usize,
@@ -24,9 +25,9 @@ impl ClientProfile {
         let mut find_public_tool = |tool: &Value| {
             let (index, public_tool) = (self.tools.iter().enumerate())
                 .filter(|(_, other)| get_tool_name(other) == get_tool_name(tool))
-                .find(|(_, other)| format_canonical_tool(other) == format_canonical_tool(tool))?;
-            matched_bytes += public_tool.to_string().len();
-            Some((index, public_tool.clone()))
+                .find_map(|(index, other)| Some((index, match_tool(other, tool)?)))?;
+            matched_bytes += self.tools[index].to_string().len();
+            Some((index, public_tool))
         };
         let public_tools = tools.iter().map(&mut find_public_tool).collect();
         (matched_bytes > 0).then_some(ProfileMatch {

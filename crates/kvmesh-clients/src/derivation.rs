@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 use serde_json::Value;
 
+use crate::open_enums::{is_name, list_enums, remove_names};
 use crate::prefix_plan::{ToolGroup, compute_universal_share, plan_prefixes};
 use crate::profile::{
     ClientProfile, MAX_PRIVATE_BYTES, PreparedPrefix, format_canonical_tool, get_tool_name,
@@ -65,6 +66,8 @@ pub fn derive_profile(
     recordings: &[Recording],
     options: &DerivationOptions,
 ) -> Result<Derivation, DerivationError> {
+    let recordings = &mut recordings.to_vec()[..];
+    remove_names(recordings);
     let home_indexes = match options.has_distinct_homes {
         true => (0..recordings.len()).collect(),
         false => assign_homes(recordings),
@@ -211,7 +214,7 @@ fn order_tools(
         let name = get_tool_name(tool.definition);
         let namespace = name.split_once(NAMESPACE_SEPARATOR).map(|(start, _)| start);
         let key = (
-            lists_names(tool.definition),
+            classify_enums(tool.definition),
             namespace,
             tool.recording_indexes.clone(),
         );
@@ -221,48 +224,57 @@ fn order_tools(
             .1
             .push(tool);
     }
-    let rank_group = |((lists_names, _, recording_indexes), (first_index, tools)): (
-        (bool, _, BTreeSet<_>),
+    let rank_group = |((enum_kind, _, recording_indexes), (first_index, tools)): (
+        (EnumKind, _, BTreeSet<_>),
         (usize, Vec<_>),
     )| {
-        let is_optional = lists_names || recording_indexes.len() < recording_count;
+        let is_optional =
+            enum_kind != EnumKind::Identifiers || recording_indexes.len() < recording_count;
         let size_bytes: usize = tools
             .iter()
             .map(|tool: &RecordedTool| tool.size_bytes)
             .sum();
         let size_rank = Reverse(is_optional.then_some(size_bytes));
         (
-            (lists_names, is_optional, size_rank, first_index),
+            (enum_kind, is_optional, size_rank, first_index),
             size_bytes,
             tools,
         )
     };
     let (mut ordered_tools, mut groups) = (Vec::new(), Vec::new());
-    for ((_, is_optional, ..), size_bytes, tools) in
+    for ((enum_kind, is_optional, ..), size_bytes, tools) in
         (tools_by_group.into_iter().map(rank_group)).sorted_by_key(|(rank, ..)| *rank)
     {
         groups.push(ToolGroup {
             tool_indexes: ordered_tools.len()..ordered_tools.len() + tools.len(),
             size_bytes,
             is_universal: !is_optional,
+            has_open_enum: enum_kind == EnumKind::Open,
         });
         ordered_tools.extend(tools);
     }
     (ordered_tools, groups)
 }
 
-/// Whether an `enum` in `schema` has a value like "Shopping list". Two homes have such a tool in
-/// common by chance, and other homes have their own, so it is ordered last.
-fn lists_names(schema: &Value) -> bool {
-    let is_name = |text: &str| {
-        text.contains(' ')
-            || (text.starts_with(char::is_uppercase) && text.contains(char::is_lowercase))
+/// Tools are ordered by this first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum EnumKind {
+    Identifiers,
+    /// Two homes may have these in common by chance, and other homes their own.
+    Names,
+    /// Every home computes the tools after the first such one.
+    Open,
+}
+
+fn classify_enums(tool: &Value) -> EnumKind {
+    let classify_values = |values: &mut Vec<Value>| match values.as_slice() {
+        [] => EnumKind::Open,
+        values if values.iter().any(is_name) => EnumKind::Names,
+        _ => EnumKind::Identifiers,
     };
-    let values = schema["enum"].as_array().into_iter().flatten();
-    values.filter_map(Value::as_str).any(is_name)
-        || match schema {
-            Value::Array(items) => items.iter().any(lists_names),
-            Value::Object(fields) => fields.values().any(lists_names),
-            _ => false,
-        }
+    (list_enums(&mut tool.clone())
+        .into_iter()
+        .map(classify_values))
+    .max()
+    .unwrap_or(EnumKind::Identifiers)
 }

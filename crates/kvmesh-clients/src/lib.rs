@@ -4,6 +4,7 @@
 
 mod arrangement;
 mod derivation;
+mod open_enums;
 mod prefix_plan;
 mod profile;
 mod recording;
@@ -12,7 +13,5 @@ mod tests;
 
 pub use arrangement::ProfileMatch;
 pub use derivation::{Derivation, DerivationError, DerivationOptions, derive_profile};
-pub use profile::{
-    ClientProfile, PreparedPrefix, ProfileError, format_canonical_tool, get_tool_name,
-};
+pub use profile::{ClientProfile, PreparedPrefix, ProfileError, get_tool_name};
 pub use recording::Recording;

@@ -25,6 +25,8 @@ pub(crate) struct ToolGroup {
     pub size_bytes: usize,
     /// Every recording has it.
     pub is_universal: bool,
+    /// It has a household's own names, so no later group can be prepared.
+    pub has_open_enum: bool,
 }
 
 #[derive(Default)]
@@ -88,7 +90,7 @@ pub(crate) fn plan_prefixes(
             prefix,
             index + 1,
         ));
-        if plan.insert_prefix(child.clone(), false, &tool_sizes) {
+        if plan.insert_prefix(child.clone(), false, &tool_sizes) && !groups[index].has_open_enum {
             frontier.push((probability * get_probability(index), child, index + 1));
         }
     }

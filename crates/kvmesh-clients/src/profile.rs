@@ -5,7 +5,11 @@ use kvmesh_engine::{Message, Role};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use crate::open_enums::list_enums;
+
 pub(crate) const PARAGRAPH_SEPARATOR: &str = "\n\n";
+/// These hold data, in which `enum` and `required` are ordinary keys.
+pub(crate) const DATA_KEYWORDS: [&str; 3] = ["const", "default", "examples"];
 /// A box tokenizes each prefix, on each template, at every start and edit.
 pub(crate) const MAX_PREFIX_COUNT: usize = 48;
 const MAX_TEMPLATE_COUNT: usize = 4;
@@ -35,7 +39,7 @@ pub struct ClientProfile {
     pub templates: Vec<String>,
     /// The leading paragraphs of the client's system text.
     pub paragraphs: Vec<String>,
-    /// In the order in which they are rendered.
+    /// In the order in which they are rendered. An empty `enum` matches any values.
     pub tools: Vec<Value>,
     /// Most valuable first. The first is that of the largest recorded request.
     pub prefixes: Vec<PreparedPrefix>,
@@ -119,7 +123,7 @@ impl ClientProfile {
     }
 
     /// Returns the messages and tools of a request with `prefix`, as a client would send it. Its
-    /// private text has the usual size, and starts with `first_character`, as does its question.
+    /// private text has the usual size, and starts with `first_character`, as do its names and its question.
     pub fn create_sample_chat(
         &self,
         prefix: &PreparedPrefix,
@@ -136,7 +140,12 @@ impl ClientProfile {
             Message::new(Role::User, first_character),
         ];
         let tools = (prefix.tool_indexes.iter()).map(|index| self.tools[*index].clone());
-        (messages, tools.collect())
+        let mut tools: Vec<_> = tools.collect();
+        let enums = tools.iter_mut().flat_map(list_enums);
+        for values in enums.filter(|values| values.is_empty()) {
+            values.push(first_character.to_string().into());
+        }
+        (messages, tools)
     }
 }
 
@@ -146,7 +155,7 @@ pub fn get_tool_name(tool: &Value) -> &str {
 
 /// Returns a text that is equal for tools that differ only in the order of an `enum` or of `required`.
 /// Those are sets, which Python clients list in another order after each start.
-pub fn format_canonical_tool(tool: &Value) -> String {
+pub(crate) fn format_canonical_tool(tool: &Value) -> String {
     let mut tool = tool.clone();
     sort_sets(&mut tool);
     tool.to_string()
@@ -161,8 +170,7 @@ fn sort_sets(schema: &mut Value) {
                     ("enum" | "required", Value::Array(items)) => {
                         items.sort_by_cached_key(Value::to_string);
                     }
-                    // These hold data, whose order matters.
-                    ("const" | "default" | "examples", _) => {}
+                    (key, _) if DATA_KEYWORDS.contains(&key) => {}
                     (_, value) => sort_sets(value),
                 }
             }

@@ -118,6 +118,56 @@ fn tool_that_lists_a_homes_names_is_ordered_last() {
     );
 }
 
+fn create_list_tool(names: &[&str], description: &str) -> Value {
+    let list = json!({"enum": names, "type": "string"});
+    let parameters = json!({"properties": {"list": list, "status": {"enum": ["open", "done"]}}});
+    json!({"function": {"name": "todo__get", "parameters": parameters, "description": description}})
+}
+
+fn derive_from_tools(tools: [Value; 2]) -> ClientProfile {
+    let recordings = (["lamp", "spot"].into_iter().zip(tools)).map(|(devices, tool)| Recording {
+        tools: vec![tool],
+        ..create_recording(devices, "hall", &[])
+    });
+    let derivation = derive_profile(&Vec::from_iter(recordings), &DerivationOptions::default());
+    derivation.unwrap().profile
+}
+
+#[test]
+fn enum_of_names_is_published_empty_unless_it_has_several_equal_values() {
+    let units = ["Celsius", "Kelvin"];
+    for (names, expected_names) in [
+        ([&["Shopping"][..], &["gifts", "chores"]], &[][..]),
+        ([&["Shopping"], &["Shopping"]], &[]),
+        ([&units, &["Kelvin", "Celsius"]], &units),
+    ] {
+        let profile = derive_from_tools(names.map(|names| create_list_tool(names, "Read.")));
+        assert_eq!(profile.tools, [create_list_tool(expected_names, "Read.")]);
+    }
+    let tools = ["Read.", "Read mine."].map(|text| create_list_tool(&["Shopping"], text));
+    assert!(derive_from_tools(tools).tools.is_empty());
+}
+
+#[test]
+fn households_names_are_rendered_at_the_end_of_their_tool() {
+    let profile =
+        derive_from_tools(["Shopping", "Gifts"].map(|name| create_list_tool(&[name], "Read.")));
+    let tool = create_list_tool(&["Pills", "Bills"], "Read.");
+    let mut actual_tools = vec![tool.clone()];
+    let found = profile.match_chat(&[], &actual_tools).unwrap();
+    found.arrange_chat(&mut Vec::new(), &mut actual_tools);
+    // Equality ignores the order of keys.
+    assert_eq!(actual_tools, std::slice::from_ref(&tool));
+    let text = actual_tools[0].to_string();
+    assert!(text.ends_with(r#"["Pills","Bills"]}}}}}"#), "{text}");
+
+    let mut other_tool = tool;
+    other_tool["function"]["parameters"]["properties"]["status"]["enum"] = json!(["open"]);
+    for tool in [other_tool, create_list_tool(&["Pills"], "Write.")] {
+        assert_eq!(profile.match_chat(&[], &[tool]), None);
+    }
+}
+
 #[test]
 fn omitted_parts_are_not_published() {
     let profile = derive_without(&["paragraph-1", "media__play"]).unwrap();

@@ -20,6 +20,9 @@ pub fn format_public_parts(profile: &ClientProfile) -> String {
         let [name, definition] = [get_tool_name(tool), &tool.to_string()].map(sanitize_text);
         text += &format!("\n{name}\n    {definition}\n");
     }
+    if text.contains(r#""enum":[]"#) {
+        text += "\nAn empty enum stands for each household's own names, which stay private.";
+    }
     text + &format!(
         "\nThe profile also has {} combinations of these tools, which include the recorded ones, \
          and the size of one request's private parts, {} bytes.",
