@@ -10,7 +10,7 @@ from bench.audit.file_checks import check_files
 from bench.audit.findings import Findings
 from bench.audit.operator import SPREAD_LIMIT_S
 from bench.audit.packet_checks import check_packets, check_socket_calls
-from bench.audit.record import GATEWAY_COUNT, NEVER, PARTITION_ACTIONS, STOPPING_ACTIONS, Exchange, Record
+from bench.audit.record import GATEWAY_COUNT, NEVER, PARTITION_ACTIONS, STOPPING_ACTIONS, Exchange, Record, TraceEvent
 from bench.audit.relay import read_packets
 from bench.audit.site_load import Revision, SiteHistory
 from bench.audit.stand_in import TOOL_TOKEN, encode_messages, encode_text, generate_answer
@@ -23,6 +23,8 @@ RECONNECT_LIMIT_S = 30.0
 MIN_NOTICED_PAUSE_S = 2.0
 # A request's quorum read may take this long, and a node that starts needs about as long to vote.
 QUORUM_READ_LIMIT_S = 10.0
+# Each node has one client, whose longest prompt takes about 5 s.
+MAX_QUEUE_DURATION_S = 10.0
 OUTAGE_ACTIONS = STOPPING_ACTIONS | {"pause"}
 
 
@@ -175,12 +177,22 @@ def check_history(record: Record, history: SiteHistory) -> Findings:
     return findings
 
 
+def is_removal_for_withdrawal(history: SiteHistory, node: int, event: TraceEvent) -> bool:
+    """An author removes the blocks of a name that it withdraws, once its queued prompts have ended."""
+    return event["event"] == "block_removed" and any(
+        text.withdrawal_started_at < event["unix_time_s"] < text.withdrawal_confirmed_at + MAX_QUEUE_DURATION_S
+        for text in history.named_texts
+        if text.author == node
+    )
+
+
 def check_site(record: Record, history: SiteHistory) -> Findings:
     findings = check_history(record, history)
     traces = [read_trace(directory) for directory in record.node_directories]
     check_traces(record, traces, findings)
     for node, trace in enumerate(traces):
-        check_removals(record, node, trace, findings)
+        events = [event for event in trace if not is_removal_for_withdrawal(history, node, event)]
+        check_removals(record, node, events, findings)
     for check in (check_packets, check_socket_calls, check_changes, check_files):
         check(record, findings)
     for pair in {(source, destination) for source, destination, _ in read_packets(record.capture_path.read_bytes())}:
