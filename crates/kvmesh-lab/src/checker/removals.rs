@@ -7,7 +7,7 @@ use kvmesh_core::key::BlockId;
 use kvmesh_core::trace::Event;
 
 use super::Run;
-use super::holdings::{Holding, MAX_FAULT_DURATION_S};
+use super::holdings::{Holding, MAX_FAULT_DURATION_S, parse_block_id};
 use super::lookups::list_received_lookups;
 
 /// The saves that an eviction makes room for follow within this time.
@@ -27,7 +27,8 @@ pub(super) fn find_unjustified_removals(run: &Run, budget_bytes: u64) -> Vec<Str
         *time_s = time_s.min(lookup.time_s);
     }
     for (node, trace) in run.evidence.traces.iter().enumerate() {
-        let staged_periods = list_staged_periods(run, node);
+        let mut unsaved_periods = list_staged_periods(run, node);
+        unsaved_periods.extend(list_damaged_periods(run, node));
         for event in trace {
             let (Event::BlockRemoved { key }, time_s) = (&event.value, event.time_s) else {
                 continue;
@@ -51,7 +52,7 @@ pub(super) fn find_unjustified_removals(run: &Run, budget_bytes: u64) -> Vec<Str
                 .any(|(index, period)| *index == node && period.contains(&time_s));
             if !may_be_untrusted
                 && !has_injected_cause
-                && !is_cache_full(run, node, &staged_periods, time_s, budget_bytes)
+                && !is_cache_full(run, node, &unsaved_periods, time_s, budget_bytes)
             {
                 descriptions.push(format!(
                     "node {node} removed the saved block {key:?} at {time_s:.1} s, although it \
@@ -86,11 +87,38 @@ fn list_staged_periods(run: &Run, node: usize) -> Vec<(BlockId, Range<f64>)> {
     periods
 }
 
+/// When `node` had each damaged file that a listing found: until its removal, a save, a reset or the
+/// next listing. A power cut can undo such a file's removal, and a started node counts it until it reads it.
+fn list_damaged_periods(run: &Run, node: usize) -> Vec<(BlockId, Range<f64>)> {
+    let listings = (run.evidence.disk_listings.iter()).filter(|listing| listing.node == node);
+    let mut periods = Vec::new();
+    for listing in listings.clone() {
+        let files = (listing.files.iter()).filter(|file| file.verified_id.is_none());
+        for id in files.filter_map(parse_block_id) {
+            let events = (run.evidence.traces[node].iter()).filter(|event| match event.value {
+                Event::BlockRemoved { key } => key == id.key,
+                Event::BlockSaved { id: saved_id } => saved_id == id,
+                _ => false,
+            });
+            let end_s = (events.map(|event| event.time_s))
+                .chain(listings.clone().map(|other| other.time_s))
+                .filter(|time_s| *time_s > listing.time_s)
+                .chain(
+                    (run.timeline.get_reset_times_s(node).iter().copied())
+                        .filter(|time_s| *time_s >= listing.time_s),
+                )
+                .fold(f64::INFINITY, f64::min);
+            periods.push((id, listing.time_s..end_s));
+        }
+    }
+    periods
+}
+
 /// Whether the blocks that `node` had at `time_s` and those that it wrote next exceed `budget_bytes`.
 fn is_cache_full(
     run: &Run,
     node: usize,
-    staged_periods: &[(BlockId, Range<f64>)],
+    unsaved_periods: &[(BlockId, Range<f64>)],
     time_s: f64,
     budget_bytes: u64,
 ) -> bool {
@@ -116,10 +144,10 @@ fn is_cache_full(
         .iter()
         .filter(is_counted)
         .map(|holding| holding.id);
-    let staged_ids = (staged_periods.iter())
-        .filter(|(_, staged)| staged.start <= period.end && period.start <= staged.end)
+    let unsaved_ids = (unsaved_periods.iter())
+        .filter(|(_, unsaved)| unsaved.start <= period.end && period.start <= unsaved.end)
         .map(|(id, _)| *id);
-    let size_bytes: u64 = (std::collections::BTreeSet::from_iter(ids.chain(staged_ids)).iter())
+    let size_bytes: u64 = (std::collections::BTreeSet::from_iter(ids.chain(unsaved_ids)).iter())
         .map(|id| u64::from(id.token_count) * bytes_per_token as u64 + FILE_OVERHEAD_BYTES)
         .sum();
     // A stop or a pause can separate an eviction from its saves.

@@ -453,6 +453,39 @@ fn a_staged_block_fills_the_cache_until_its_removal() {
 }
 
 #[test]
+fn a_damaged_file_that_a_power_cut_restores_fills_the_cache_until_its_removal() {
+    for (is_listed, eviction_s, expected_violations) in [
+        (true, 200.5, &[][..]),
+        (true, 210.0, &[Durability]),
+        (false, 200.5, &[Durability]),
+    ] {
+        let mut fixture = Fixture::new();
+        let (id, damaged_id) = (derive_private_block(), derive_block("five six seven "));
+        // The two saved blocks fit, but not together with the damaged one.
+        let token_count = usize::from(id.token_count + derive_block(MARKED_TEXT).token_count);
+        fixture.settings.scenario.flash_mb =
+            (token_count * EngineProfile::default().state_bytes_per_token + 8192) as f64 / 1e6;
+        let mut listing = fixture.evidence.disk_listings[0].clone();
+        fixture.evidence.disk_listings[0].files.remove(1);
+        let mut file = create_file(damaged_id);
+        let (node, time_s) = (HOLDER, 100.0);
+        let value = CorruptedFile {
+            node,
+            file: file.clone(),
+        };
+        (fixture.evidence.corrupted_files).push(Timed { time_s, value });
+        (file.verified_id, listing.time_s) = (None, 150.0);
+        listing.files.extend(is_listed.then_some(file));
+        fixture.evidence.disk_listings.insert(0, listing);
+        fixture.restart_node(HOLDER, REQUESTER);
+        fixture.add_event(eviction_s, HOLDER, Event::BlockRemoved { key: id.key });
+        let key = damaged_id.key;
+        fixture.add_event(201.0, HOLDER, Event::BlockRemoved { key });
+        fixture.assert_violations(expected_violations);
+    }
+}
+
+#[test]
 fn a_revocation_excuses_no_removal_on_a_node_that_fetched_nothing() {
     let mut fixture = Fixture::new();
     fixture.evidence.disk_listings[0].files.remove(0);
