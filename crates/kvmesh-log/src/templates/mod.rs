@@ -61,7 +61,7 @@ impl<'a> TemplateEntries<'a> {
     }
 
     /// Returns the entries that a box serves while it lacks some texts: the latest text that
-    /// `is_available`, unless a removal follows it.
+    /// `is_available`, unless a removal follows it, and likewise the latest staged text.
     pub fn select_available(
         register: &'a Register,
         name: NameHash,
@@ -73,9 +73,7 @@ impl<'a> TemplateEntries<'a> {
             .get_effective(&key)
             .filter(is_usable)
             .or_else(|| register.list_history(&key).into_iter().find(is_usable));
-        let mut entries = Self::from_entry(register, name, entry, |entry| is_usable(&entry));
-        entries.staged_text = entries.staged_text.filter(is_usable);
-        entries
+        Self::from_entry(register, name, entry, |entry| is_usable(&entry))
     }
 
     fn from_entry(
@@ -85,14 +83,24 @@ impl<'a> TemplateEntries<'a> {
         is_usable: impl Fn(&Arc<Entry>) -> bool,
     ) -> Self {
         let key = Key::StagedTemplate(name);
-        let is_complete = |staging: &&Arc<Entry>| !is_incomplete_end(register, staging, &is_usable);
-        let staging = register
-            .get_effective(&key)
-            .and_then(|head| match is_complete(&head) {
-                true => Some(head),
-                false => register.list_history(&key).into_iter().find(is_complete),
-            })
-            .filter(|staging| !entry.is_some_and(|entry| ends_staging(entry, staging)));
+        let find_staging = |may_lack_text: bool| {
+            let is_complete = |staging: &&Arc<Entry>| {
+                (may_lack_text || is_usable(staging))
+                    && !is_incomplete_end(register, staging, &is_usable)
+            };
+            register
+                .get_effective(&key)
+                .and_then(|head| match is_complete(&head) {
+                    true => Some(head),
+                    false => register.list_history(&key).into_iter().find(is_complete),
+                })
+                .filter(|staging| !entry.is_some_and(|entry| ends_staging(entry, staging)))
+        };
+        // A staging without its text sets the version only if it replaces no staged text, because
+        // boxes report their staged text by its version.
+        let staging = find_staging(false)
+            .filter(|staging| has_text(staging))
+            .or_else(|| find_staging(true));
         // The end of a staging is no later edit if it only accompanies an edit of the other key.
         let is_separate_edit = |staging: &&Arc<Entry>| {
             let entries = register.list_entries(&Key::Template(name));
@@ -105,7 +113,7 @@ impl<'a> TemplateEntries<'a> {
         Self {
             version: versions.max().unwrap_or(0),
             text: entry.filter(|entry| has_text(entry)),
-            staged_text: staging.filter(|entry| has_text(entry)),
+            staged_text: staging.filter(|entry| has_text(entry) && is_usable(entry)),
         }
     }
 

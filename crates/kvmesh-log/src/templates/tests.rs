@@ -461,3 +461,19 @@ fn publication_whose_text_is_lost_ends_no_staging() {
     assert!(served.text.is_none());
     assert_eq!(served.staged_text.map(get_text), Some("a"));
 }
+
+#[test]
+fn staging_whose_text_is_lost_keeps_the_previous_staged_text_and_its_version() {
+    let lost_text = create_blob("c").compute_ref();
+    let is_available = |entry: &Entry| entry.body().value.get_text_ref() != Some(lost_text);
+    for (second_edit, expected_text, expected_version) in [
+        (create_staging("b"), Some("b"), 2),
+        (create_publication("b"), None, 3),
+    ] {
+        let register = create_register([create_staging("a"), second_edit, create_staging("c")]);
+        let served =
+            TemplateEntries::select_available(&register, NameHash::compute(NAME), is_available);
+        assert_eq!(served.staged_text.map(get_text), expected_text);
+        assert_eq!(served.version, expected_version);
+    }
+}
