@@ -52,6 +52,9 @@ pub struct Change {
     pub entries: Vec<Arc<Entry>>,
     blobs: Vec<Bytes>,
     pub texts: TemplateTexts,
+    /// Of earlier unconfirmed stagings that the signer lacked, and whose version exceeds this
+    /// change's. Such a staging counts as the later edit, and so stays staged.
+    concurrent_staged_texts: Vec<Arc<str>>,
 }
 
 pub enum Request {
@@ -300,6 +303,14 @@ impl ChangeLog {
                 (Subject::InvitationClosure, signed, [None, None])
             }
         };
+        let get_version =
+            |entries: &[Arc<Entry>]| entries.iter().map(|entry| entry.body().version).max();
+        let concurrent_staged_texts = (self.changes.borrow().iter())
+            .filter(|other| other.subject == subject && other.confirmation_time.is_none())
+            .filter(|other| !other.is_in_register(register))
+            .filter(|other| get_version(&other.entries) > get_version(&signed.entries))
+            .filter_map(|other| other.texts[1].clone())
+            .collect();
         let change = Change {
             subject,
             node,
@@ -310,6 +321,7 @@ impl ChangeLog {
             entries: signed.entries.clone(),
             blobs: signed.blobs.clone(),
             texts,
+            concurrent_staged_texts,
         };
         Ok((change, signed))
     }
@@ -428,7 +440,7 @@ impl ChangeLog {
                     let mut blobs = change.entries.iter().filter_map(|entry| entry.blob());
                     (index..changes.len())
                         .filter(|later| changes[*later].subject == change.subject)
-                        .any(|later| compute_expected_texts(&changes[..=later], meshes) == texts)
+                        .any(|later| has_expected_texts(&changes[..=later], meshes, &texts))
                         && log.read(|register| change.is_in_register(register))
                         && (accepted_changes.skip(1).count() > HISTORY_LENGTH
                             || blobs.all(|blob| log.has_blob(&blob)))
@@ -452,6 +464,15 @@ impl ChangeLog {
             });
         }
     }
+}
+
+fn has_expected_texts(changes: &[Change], meshes: &[&Mesh], texts: &TemplateTexts) -> bool {
+    let [expected_text, expected_staged_text] = compute_expected_texts(changes, meshes);
+    let is_concurrent = |text: &Arc<str>| {
+        (changes.last()).is_some_and(|change| change.concurrent_staged_texts.contains(text))
+    };
+    texts[0] == expected_text
+        && (texts[1] == expected_staged_text || texts[1].as_ref().is_some_and(is_concurrent))
 }
 
 /// Returns the texts that the last of `changes` leaves. A staging does not write the text in effect,
