@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use tokio_util::sync::CancellationToken;
@@ -143,18 +144,20 @@ impl<'a> Phase<'a> {
             self.cluster.stop_node(node, true).await?;
         }
         let nodes = self.select_nodes(|state| !state.is_stopped);
-        // The checker attributes events before this record to the previous processes.
-        self.record_fault(Fault {
-            action: FaultAction::Start,
-            nodes: nodes.clone(),
-        });
-        let get_variant = |node: usize| self.replay.nodes.borrow()[node].variant;
-        try_join_all(
-            nodes
-                .iter()
-                .map(|&node| self.cluster.start_node(node, get_variant(node))),
-        )
-        .await?;
+        let start_node = async |node: usize| {
+            // The checker attributes events before this record to the previous process.
+            self.record_fault(Fault {
+                action: FaultAction::Start,
+                nodes: vec![node],
+            });
+            let variant = self.replay.nodes.borrow()[node].variant;
+            self.cluster.start_node(node, variant).await
+        };
+        // A box has a CPU of its own. Processes that share one while they start miss deadlines.
+        let cpu_count = std::thread::available_parallelism()?.get();
+        (stream::iter(nodes).map(Ok))
+            .try_for_each_concurrent(cpu_count, start_node)
+            .await?;
         let nodes = self.select_nodes(|state| state.is_paused);
         for &node in &nodes {
             self.cluster.set_paused(node, true)?;
