@@ -28,9 +28,6 @@ const MAX_UNCHARGED_SLOWDOWN: f64 = 3.0;
 const SAMPLE_COUNT: usize = 16;
 /// Until there are this many, the probes of the neighbors' links count as a sample.
 const MIN_SAMPLE_COUNT: usize = 4;
-/// A box whose best neighbors fail gets slower links, but their downloads leave the channel too. So
-/// it is not charged for becoming up to this much slower during a download.
-const MAX_LATER_SLOWDOWN: f64 = 1.25;
 /// A link is degraded if that many chunks in a row were this much slower than its estimate.
 const DEGRADATION_FACTOR: f64 = 3.0;
 /// A box that has waited for a source may make up this many chunks. At the default share, they take
@@ -51,8 +48,6 @@ struct History {
     chunk_times_s: VecDeque<f64>,
     /// The goodputs of each source's last chunks, newest first.
     source_rates: BTreeMap<NodeId, [f64; MIN_SAMPLE_COUNT]>,
-    /// The shortest of all in this download.
-    min_chunk_time_s: Option<f64>,
     last_charge: Option<Charge>,
 }
 
@@ -118,13 +113,11 @@ impl AirtimeBudget {
     /// Of one chunk for every box on the channel. `None` before any link is measured.
     fn estimate_chunk_cost_s(&self) -> Option<f64> {
         let (download_count, best_rate) = self.measure_channel();
-        let history = self.history.lock();
-        let chunk_times_s = &history.chunk_times_s;
+        let chunk_times_s = &self.history.lock().chunk_times_s;
         let probed_time_s = (best_rate.filter(|_| chunk_times_s.len() < MIN_SAMPLE_COUNT))
             .map(|rate| CHUNK_BYTES as f64 / rate);
         let time_s = (chunk_times_s.iter().copied().chain(probed_time_s)).reduce(f64::min)?;
-        let min_time_s = history.min_chunk_time_s.unwrap_or(time_s);
-        Some(download_count * min_time_s.clamp(time_s / MAX_LATER_SLOWDOWN, time_s))
+        Some(download_count * time_s)
     }
 
     pub fn estimate_chunk_interval(&self, airtime_share: f64) -> Option<Duration> {
@@ -152,9 +145,6 @@ impl AirtimeBudget {
                 let history = &mut *self.history.lock();
                 history.chunk_times_s.push_front(chunk_time_s);
                 history.chunk_times_s.truncate(SAMPLE_COUNT);
-                let earlier_time_s = previous_share.and(history.min_chunk_time_s);
-                history.min_chunk_time_s =
-                    Some(earlier_time_s.map_or(chunk_time_s, |time_s| time_s.min(chunk_time_s)));
                 let rates = (history.source_rates.entry(*source)).or_insert([f64::INFINITY; _]);
                 rates.rotate_right(1);
                 rates[0] = size_bytes as f64 / cost_s;
