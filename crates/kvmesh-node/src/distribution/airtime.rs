@@ -30,11 +30,6 @@ const SAMPLE_COUNT: usize = 16;
 const MIN_SAMPLE_COUNT: usize = 4;
 /// A link is degraded if that many chunks in a row were this much slower than its estimate.
 const DEGRADATION_FACTOR: f64 = 3.0;
-/// A box that has waited for a source may make up this many chunks. At the default share, they take
-/// half an hour, so the share of a day rises by at most 2 % of itself.
-const MAX_CREDIT_CHUNKS: f64 = 24.0;
-/// It does so at most this much faster, because all boxes behind one source catch up together.
-const MAX_CATCH_UP_FACTOR: f64 = 1.25;
 /// Bounds the wait for block transfers.
 const MAX_YIELD_TIME: Duration = Duration::from_secs(30);
 /// Also bridges the gap between two transfers of one prompt.
@@ -48,30 +43,8 @@ struct History {
     chunk_times_s: VecDeque<f64>,
     /// The goodputs of each source's last chunks, newest first.
     source_rates: BTreeMap<NodeId, [f64; MIN_SAMPLE_COUNT]>,
-    last_charge: Option<Charge>,
-}
-
-/// The amounts are in seconds of the whole channel.
-#[derive(Clone, Copy)]
-struct Charge {
-    start_time: Instant,
-    cost_s: f64,
-    /// What the box had earned and not spent at `start_time`.
-    credit_s: f64,
-}
-
-impl Charge {
-    /// Returns the credit for a transfer at `start_time`.
-    fn compute_credit_s(&self, start_time: Instant, airtime_share: f64) -> f64 {
-        let earned_s = (start_time - self.start_time).as_secs_f64() * airtime_share;
-        (self.credit_s + earned_s - self.cost_s).clamp(0.0, MAX_CREDIT_CHUNKS * self.cost_s)
-    }
-
-    /// Returns the time from `start_time` to the next transfer.
-    fn compute_delay(&self, airtime_share: f64) -> Duration {
-        let debt_s = (self.cost_s - self.credit_s).max(self.cost_s / MAX_CATCH_UP_FACTOR);
-        compute_interval(debt_s, airtime_share)
-    }
+    /// The start of the last transfer, and its cost in seconds of the whole channel.
+    last_charge: Option<(Instant, f64)>,
 }
 
 pub struct AirtimeBudget {
@@ -128,14 +101,12 @@ impl AirtimeBudget {
     }
 
     /// Charges a transfer from `start_time` until now. One from another zone uses no radio.
-    /// `previous_share` is the share at which the download has run since the last transfer, if it has.
     pub fn charge_transfer(
         &self,
         source: &NodeId,
         is_wired: bool,
         start_time: Instant,
         size_bytes: usize,
-        previous_share: Option<f64>,
     ) {
         let mut cost_s = start_time.elapsed().as_secs_f64();
         if !is_wired {
@@ -152,15 +123,7 @@ impl AirtimeBudget {
             let chunk_share = (size_bytes as f64 / CHUNK_BYTES as f64).min(1.0);
             cost_s = (self.estimate_chunk_cost_s()).map_or(cost_s, |cost_s| cost_s * chunk_share);
         }
-        let last_charge = &mut self.history.lock().last_charge;
-        let credit_s = (last_charge.zip(previous_share)).map_or(0.0, |(charge, share)| {
-            charge.compute_credit_s(start_time, share)
-        });
-        *last_charge = Some(Charge {
-            start_time,
-            cost_s,
-            credit_s,
-        });
+        self.history.lock().last_charge = Some((start_time, cost_s));
     }
 
     /// Returns the measured goodput of a degraded link, and otherwise `estimated_rate`.
@@ -179,8 +142,8 @@ impl AirtimeBudget {
 
     /// The time until this box has earned its last transfer.
     pub fn get_debt(&self, airtime_share: f64) -> Duration {
-        (self.history.lock().last_charge).map_or(Duration::ZERO, |charge| {
-            (charge.compute_delay(airtime_share)).saturating_sub(charge.start_time.elapsed())
+        (self.history.lock().last_charge).map_or(Duration::ZERO, |(start_time, cost_s)| {
+            compute_interval(cost_s, airtime_share).saturating_sub(start_time.elapsed())
         })
     }
 

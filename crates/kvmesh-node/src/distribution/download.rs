@@ -57,7 +57,6 @@ pub fn start_transfer(distributor: Arc<Distributor>, transfer: Arc<Transfer>) {
         sources,
         source_ids: Vec::new(),
         received_count: 0,
-        previous_share: None,
         failed_peers: BTreeSet::new(),
         failed_search_count: 0,
         rng: platform.fork_rng(),
@@ -90,9 +89,6 @@ struct Downloader {
     source_ids: Vec<NodeId>,
     /// The chunks received since the last search.
     received_count: u64,
-    /// The airtime share since the last received chunk. `None` after a pause or a complete file,
-    /// which earn no credit.
-    previous_share: Option<f64>,
     /// Those that did not send the next chunk. They get another attempt after a backoff or a success.
     failed_peers: BTreeSet<NodeId>,
     failed_search_count: u32,
@@ -106,7 +102,6 @@ impl Downloader {
             let index = transfer.get_chunk_count();
             let change = wait_for_change(&transfer, index);
             if index == count_chunks(&transfer.id) {
-                self.previous_share = None;
                 if self.finish_file().await {
                     run_until(change, self.scrub_file()).await;
                 }
@@ -184,7 +179,6 @@ impl Downloader {
         }
         let mut shares = self.transfer.airtime_share.subscribe();
         let airtime_share = *shares.borrow();
-        self.previous_share.take_if(|share| *share != airtime_share);
         let attempt = async {
             let Some(sources) = self.sources.clone().filter(|_| airtime_share > 0.0) else {
                 self.distributor
@@ -211,7 +205,6 @@ impl Downloader {
         }
         let (source, chunk) = self.fetch_chunk(sources, index, airtime_share).await?;
         (self.distributor.env).record_event(Event::ChunkReceived { source });
-        self.previous_share = Some(airtime_share);
         self.failed_peers.clear();
         self.failed_search_count = 0;
         self.received_count += 1;
@@ -242,7 +235,7 @@ impl Downloader {
         loop {
             budget.yield_to_prompts().await;
             for source in self.source_ids.clone() {
-                match request_chunk(sources, source, index, self.previous_share).await {
+                match request_chunk(sources, source, index).await {
                     Some(Poll::Ready(chunk)) => {
                         self.source_ids.sort_by_key(|id| *id == source);
                         return Some((source, chunk));
@@ -296,7 +289,6 @@ async fn request_chunk(
     sources: &Sources,
     source: NodeId,
     index: u64,
-    previous_share: Option<f64>,
 ) -> Option<Poll<VerifiedChunk>> {
     let (budget, id) = (&sources.distributor.budget, &sources.transfer.id);
     let transport = sources.mesh.transport();
@@ -315,7 +307,7 @@ async fn request_chunk(
     let read = stream.read_frame(MAX_ENCODED_CHUNK_BYTES, STALL_TIMEOUT);
     let encoded = timeout(TRANSFER_TIMEOUT, read).await.ok()?.ok()??;
     let is_wired = sources.mesh.gateway().is_foreign_peer(&source);
-    budget.charge_transfer(&source, is_wired, start_time, encoded.len(), previous_share);
+    budget.charge_transfer(&source, is_wired, start_time, encoded.len());
     let chunk = verify_chunk(id, index, encoded);
     if chunk.is_none() {
         tracing::warn!(
