@@ -63,7 +63,7 @@ Two of the 153 had a dev build of 0.4.0. After the roster's move, the 40 cases o
 | `revoke ID --zone NAME` changes nothing while that zone is unreachable, so the other zones still admit a stolen gateway | Open. It exits with 1, and works through a box of that zone |
 | `zone remove` is undone only by `zone create --gateway` through a box of that zone | Not in the guide |
 | A rolled-out context can be too short for a resident's named template | Reported now (P290) |
-| If a file's only holder has sharing off, it spreads at 0.6 MB/s on loopback instead of about 8 | Not traced |
+| If a file's only holder has sharing off, it spreads at 0.6 MB/s on loopback instead of about 8 | Fixed (P292) |
 
 No fault showed in these: the 1,501st box of an invitation; three zones with dead gateways, wrong addresses and a cut cable; about 40 bad inputs to `client publish` and `client record`, and 12 to `model calibrate`;
 a full card, and damaged, truncated or interrupted files of a rollout.

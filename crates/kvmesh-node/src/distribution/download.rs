@@ -28,6 +28,9 @@ const ADDITION_TIMEOUT: Duration = Duration::from_secs(10);
 const FIRST_SEARCH_WIDTH: usize = 4;
 const FIRST_SEARCH_DELAY: Duration = Duration::from_secs(30);
 const MAX_SEARCH_DOUBLINGS: u32 = 6;
+/// A source that is lost has often only restarted, as the first holder does for its own switch. The
+/// delays then begin at a chunk's interval, if that is shorter, but not below this.
+const MIN_SEARCH_DELAY: Duration = Duration::from_secs(1);
 /// A box selects its sources again 2, 4, 8 and so on chunks after a search, and then at this interval.
 const MAX_COMPARISON_INTERVAL_CHUNKS: u64 = 16;
 
@@ -56,6 +59,7 @@ pub fn start_transfer(distributor: Arc<Distributor>, transfer: Arc<Transfer>) {
         transfer,
         sources,
         source_ids: Vec::new(),
+        last_source: None,
         received_count: 0,
         failed_peers: BTreeSet::new(),
         failed_search_count: 0,
@@ -87,6 +91,8 @@ struct Downloader {
     sources: Option<Sources>,
     /// In the order of their next use.
     source_ids: Vec<NodeId>,
+    /// Of the last chunk. It may be nobody's neighbor, so a search would rarely find it again.
+    last_source: Option<NodeId>,
     /// The chunks received since the last search.
     received_count: u64,
     /// Those that did not send the next chunk. They get another attempt after a backoff or a success.
@@ -205,6 +211,7 @@ impl Downloader {
         }
         let (source, chunk) = self.fetch_chunk(sources, index, airtime_share).await?;
         (self.distributor.env).record_event(Event::ChunkReceived { source });
+        self.last_source = Some(source);
         self.failed_peers.clear();
         self.failed_search_count = 0;
         self.received_count += 1;
@@ -265,6 +272,7 @@ impl Downloader {
         let mut candidates = sources
             .list_candidates(min_width.max(FIRST_SEARCH_WIDTH * factor))
             .await;
+        candidates.extend(self.last_source.filter(|id| !candidates.contains(id)));
         candidates.retain(|peer| !self.failed_peers.contains(peer));
         if let Some(holder) = sources.filter_holders(candidates, index).next().await {
             self.received_count = 0;
@@ -272,7 +280,18 @@ impl Downloader {
         }
         self.distributor
             .set_state(&self.transfer, FileState::NoSource);
-        let delay = add_jitter(FIRST_SEARCH_DELAY * factor as u32, &mut self.rng);
+        let airtime_share = *self.transfer.airtime_share.borrow();
+        let interval = (self.last_source).and(
+            self.distributor
+                .budget
+                .estimate_chunk_interval(airtime_share),
+        );
+        let max_delay = interval.map_or(Duration::MAX, |interval| {
+            (interval.max(MIN_SEARCH_DELAY))
+                .saturating_mul(2u32.saturating_pow(self.failed_search_count))
+        });
+        let delay = (FIRST_SEARCH_DELAY * factor as u32).min(max_delay);
+        let delay = add_jitter(delay, &mut self.rng);
         if timeout(delay, self.transfer.offer_wakeup.notified())
             .await
             .is_err()

@@ -140,6 +140,39 @@ fn transfer_resumes_after_power_cuts_and_failed_writes() {
     });
 }
 
+/// Returns the simulated time in which box 1 obtains a file, if its only holder lacks it for `outage_s`.
+fn measure_download_with_outage(outage_s: u64) -> f64 {
+    run_simulation(async {
+        let settings = Settings {
+            policy: Policy::LOCAL_PRECOMPUTE,
+            ..Settings::default()
+        };
+        let (mut mesh, file) = (
+            TestMesh::start(2, settings).await,
+            TestFile::new(10_000_000),
+        );
+        let start_time = Instant::now();
+        file.add_to_mesh(&mesh, 1.0).await;
+        sleep_seconds(10).await;
+        if outage_s > 0 {
+            mesh.restart_node(0).await;
+            sleep_seconds(outage_s).await;
+            file.require(&mesh, 0, 1.0);
+        }
+        file.wait_until_complete(&mesh, [1]).await;
+        start_time.elapsed().as_secs_f64()
+    })
+}
+
+#[test]
+fn download_continues_soon_after_a_restart_of_its_only_holder() {
+    let [expected_s, actual_s] = [0, 4].map(measure_download_with_outage);
+    assert!(
+        actual_s < expected_s + 12.0,
+        "{actual_s} s against {expected_s} s"
+    );
+}
+
 #[test]
 fn holders_repair_only_their_damaged_chunks() {
     run_simulation(async {
