@@ -16,8 +16,8 @@ TOOL_WORD_COUNT = 250
 DEVICE_WORD_COUNT = 60
 # Longer than a command and the summary that a saved shared block would cause.
 OBSERVATION_S = 15.0
-# By node, the tools of its flat. The demonstration homes have no script.
-FLAT_TOOLS = {1: ["cover", "fan", "light"], 2: ["light", "script"]}
+# By node, the tools of its flat. The demonstration homes have no script, and "todo" lists a name of each home.
+FLAT_TOOLS = {1: ["cover", "fan", "light", "todo"], 2: ["light", "script"]}
 
 
 def run_profile_scenario(scenario: Scenario) -> None:
@@ -26,13 +26,17 @@ def run_profile_scenario(scenario: Scenario) -> None:
     The injected violations mark the same requests as shareable, and so bypass the profile.
     """
     house_text, instructions = create_text(scenario.rng, 400), create_text(scenario.rng, 300)
-    descriptions = {name: create_text(scenario.rng, TOOL_WORD_COUNT) for name in ("cover", "fan", "light", "script")}
+    descriptions = {name: create_text(scenario.rng, TOOL_WORD_COUNT) for name in FLAT_TOOLS[1] + FLAT_TOOLS[2]}
+
+    def create_tool(name: str) -> dict[str, Any]:
+        properties = {"list": {"enum": [create_text(scenario.rng, 2)]}} if name == "todo" else {}
+        parameters = {"type": "object", "properties": properties}
+        return {"function": {"name": f"{name}__set", "parameters": parameters, "description": descriptions[name]}}
 
     def create_request(tool_names: list[str]) -> dict[str, Any]:
         system_text = f"{instructions}\n\n{create_text(scenario.rng, DEVICE_WORD_COUNT)}"
         messages = [{"role": "system", "content": system_text}, {"role": "user", "content": "Turn it on."}]
-        tools = [{"function": {"name": f"{name}__set", "description": descriptions[name]}} for name in tool_names]
-        return {"model": "house", "messages": messages, "tools": tools, "max_tokens": 4}
+        return {"model": "house", "messages": messages, "tools": list(map(create_tool, tool_names)), "max_tokens": 4}
 
     def send_command(index: int, body: dict[str, Any], is_marked: bool = False) -> Any:
         headers = {"Kvmesh-Shared-Prefix-Bytes": str(len(body["messages"][0]["content"]) if is_marked else 0)}
