@@ -15,8 +15,19 @@ class Limit:
     hardware_s: float
 
 
+def find_resident_texts(records: Sequence[Record]) -> set[str]:
+    """Return the most common first text and its edits. An idle engine holds it, so it costs no restore."""
+    names = {record["instructions"][-1]: record["name"] for record in records if record["type"] == "publish"}
+    first_texts = [
+        text_id for record in records if record["type"] == "prompt" for text_id in record["instructions"][:1]
+    ]
+    counts = Counter(names.get(text_id, text_id) for text_id in first_texts)
+    common_names = [name for name, _ in counts.most_common(1)]
+    return {text_id for text_id in first_texts if names.get(text_id, text_id) in common_names}
+
+
 def compute_limits(records: Sequence[Record], profile: Record | None) -> dict[int, Limit]:
-    """Return the limits by record index. An idle engine holds the most common first text, which costs no restore."""
+    """Return the limits by record index."""
     profile = profile or {}
     prefill_s_per_token = 1 / profile["prefill_tokens_per_s"] if profile else PREFILL_S_PER_TOKEN
     read_rate = profile.get("flash_read_bytes_per_s")
@@ -26,15 +37,14 @@ def compute_limits(records: Sequence[Record], profile: Record | None) -> dict[in
     token_counts = {record["id"]: record["tokens"] for record in records if record["type"] == "text"}
     ideal_ttfts = estimate_ttft(records, "ideal", prefill_s_per_token)
     floor_ttfts = estimate_ttft(records, "floor", prefill_s_per_token)
-    first_texts = Counter(text_id for index in ideal_ttfts for text_id in records[index]["instructions"][:1])
-    resident_texts = [text_id for text_id, _ in first_texts.most_common(1)]
+    resident_texts = find_resident_texts(records)
     limits: dict[int, Limit] = {}
     conversations: set[str] = set()
     for index, ideal_s in ideal_ttfts.items():
         prompt, floor_s = records[index], floor_ttfts.get(index, ideal_s)
-        text_ids = (
-            prompt["instructions"][1:] if prompt["instructions"][:1] == resident_texts else prompt["instructions"]
-        )
+        text_ids = prompt["instructions"]
+        if text_ids and text_ids[0] in resident_texts:
+            text_ids = text_ids[1:]
         token_count = sum(token_counts[text_id] for text_id in text_ids) + prompt.get("private_tokens", 0)
         # A text is computed at its first use. The engine holds a conversation's last turn.
         computed_count = (floor_s - DECODE_S_PER_TOKEN) / prefill_s_per_token - prompt["user_tokens"]
