@@ -67,7 +67,9 @@ Seeds that were not tuned on, at the default share. A fifth of the boxes are kil
 
 - A chunk takes 0.185 s and not 0.162 s: headers, acknowledgments, 2 % loss, and links below 7.4 Mbps.
 - All boxes keep the pace that the busiest domain allows before any box fails, which is a fifth slower than a typical domain would allow.
-- The last box ends 8 to 15 % after the median, because a box that has waited for a source never catches up. A bounded credit would shorten that, and was not tried.
+- The last box ends 8 to 17 % after the median, mostly because its best neighbors have failed, and it is charged for its slower links.
+
+[No pace can meet the target](#why-no-pace-meets-the-target) with this transport.
 
 **A real model.** The median box takes 77 s per chunk and the last up to 90 s, so 380 MB take 62 to 72 hours. That is extrapolated, not run. `--airtime-percent` divides it, and a USB drive at several boxes does not.
 On `flat`, every box assumes one channel for all 600, so the same model would take a month. That was not run.
@@ -94,8 +96,38 @@ On seed 101 the rollout added 12 control packets/s.
 
 Nine prompts met a restart. The waits had not recovered at the end, because boxes copy the library again. Control traffic averaged 248 packets/s and 3.6 % of the busiest domain, and reached 469 packets/s in the first five minutes.
 
+## Why no pace meets the target
+
+The target is 9,645 s, in which a share of 10 % is 965 s of airtime. In five runs of `rollout` with four pacings, the busiest domain needed **1,078 to 1,096 s** for its chunks (`busiest_domain_airtime_s`).
+So even a pace that kept that domain at exactly its share from the first second to the last would take 10,780 s, or **1.68** times the target's roofline.
+That roofline counts 26 downloads of 24.7 s. The measured airtime equals 38 of 28.3 s, despite the failures: it also defers to its boxes' uploads, and a chunk has headers, acknowledgments and losses.
+Only 11 % less airtime would close the gap, which is nearly all of those three. Broadcast would, and is not allowed.
+
+Two changes tried to close the remaining gap between 2.0 and 1.68:
+
+- **Credit** (7d48ab19). A box that has waited for a source makes up at most 24 chunks, at most 25 % faster.
+- **Shortest time** (03e1efaf). A box is charged its shortest chunk time of the whole download, at most 20 % below the current one, because failed neighbors also leave the channel.
+
+The share must also hold while no box has failed, so each has a second run: the first 5,000 s of the same workload without its faults. The last column scales the last box's time to a share of 10 % in that run.
+
+| Pacing | Seed | Median; last box (s) | Against 6,430 s | Busiest domain, without failures | The last at 10 % (s) |
+| --- | --- | --- | ---: | ---: | ---: |
+| As shipped | 1 | 11,921; 13,947 | 2.17 | 9.5 % | 13,220 |
+| | 101 | 11,717; 13,091, from the table above | 2.04 | 9.3 % | 12,170 |
+| Credit | 1 | 11,443; 12,514 | 1.95 | 10.02 % | 12,530 |
+| | 101 | 11,495; 12,085 | 1.88 | **10.5 %** | 12,680 |
+| | 102 | | | **10.5 %** | |
+| Shortest time | 1 | 11,310; 12,434 | 1.93 | | |
+| Both | 1 | 10,897; 11,961 | 1.86 | **10.5 %** | 12,530 |
+
+**The busiest domain is at 93 to 95 % of its share until boxes fail,** and both changes gain their 8 to 14 % mostly by exceeding it. At an equal share, the credit is 5 % faster on one seed and 4 % slower on the other, so both were reverted.
+With it, that domain also carries 1 to 7 % more airtime per copy, probably because boxes that catch up all turn to the most advanced source. The p99 excess of `peak`, seed 101, rose from 6.31 to 6.46 s with a rollout that had it.
+
+A pace that follows the failures was compared only on paper. The last box is the one around which none failed, so a local count does not help it. A mesh-wide count would exceed the share wherever failures are uneven, as when one floor loses power.
+
 ## Wrong guesses
 
+- **The last boxes had waited for a source.** In the traces, most had few waits, and a constant interval of 83 to 94 s after their neighbors' failures, against the median's 75 s.
 - **Contention.** A third of the boxes were 3 to 9 times too slow, and I blamed the waves in which pushed chunks cross a neighborhood. Replacing the push changed nothing.
   Their intervals were constant: the pacer estimates the radios in range from the share of near landmarks, and gave them 100 to 300. Asking again stayed, because a holder then keeps no waiting streams.
 - **Several sources would even out the domains.** They gained 1 % of airtime. They stayed because one slow source no longer sets a box's pace, which gained 8 % of time.
