@@ -1,5 +1,6 @@
 //! Brings the engine to the end of a token sequence from the cache, from peers and by computing.
 
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use kvmesh_core::trace::{Event, LookupId, PromptActivity};
 use kvmesh_engine::{EngineError, Sampling};
 use kvmesh_platform::{DiskDeferral, ReadPriority};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::cache::BlockCache;
@@ -30,6 +31,9 @@ use crate::trust::Trust;
 /// Of all failed reads together. A failing card can block a read for minutes. A working one takes
 /// under a second.
 const BLOCK_READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long before a prompt's next read the background disk operations pause. It covers one
+/// operation of a slow card.
+const DISK_DEFERRAL_LEAD_TIME: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
 pub enum Goal<'a> {
@@ -464,12 +468,44 @@ impl<'a> Prefill<'a> {
         if let Some(goal) = self.goal.as_prompt().filter(|_| end == tokens.len()) {
             self.sequence.set_sampling(goal.sampling).await?;
         }
-        self.sequence.prefill(&tokens[..end], &interrupt).await?;
+        let deferral_delay = self.plan_disk_deferral(position..end);
+        let disk = &self.prefiller.env.platform.disk;
+        // The next read defers the disk again before any queued operation can start.
+        let defer_disk = async {
+            let delay = deferral_delay?;
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            let mut deferral = disk.defer_queued_operations();
+            deferral.resume_uploads();
+            std::future::pending::<Option<Infallible>>().await
+        };
+        tokio::select! {
+            biased;
+            Some(never) = defer_disk => match never {},
+            result = self.sequence.prefill(&tokens[..end], &interrupt) => result?,
+        };
         if let Some(goal) = self.goal.as_prompt() {
             goal.monitor.finish_step(self.get_position());
         }
         self.sources.computed_tokens += self.get_position() - position;
         Ok(())
+    }
+
+    /// Returns when background disk operations should pause during `step`, if a prompt reads a block
+    /// after it. The prompt would else wait for an operation in flight after each computed gap.
+    fn plan_disk_deferral(&self, step: Range<usize>) -> Option<Duration> {
+        self.goal.as_prompt()?;
+        if !step.end.is_multiple_of(BLOCK_TOKENS) || step.end >= self.get_import_limit() {
+            return None;
+        }
+        (self
+            .prefiller
+            .cache
+            .find_cached_block(self.layout, step.end))
+        .filter(|id| !is_pasted_block(self.layout, id))?;
+        let step_time_s = step.len() as f64 / self.prefiller.env.get_prefill_tokens_per_s();
+        Some(Duration::from_secs_f64(step_time_s).saturating_sub(DISK_DEFERRAL_LEAD_TIME))
     }
 
     /// State holds no logits, so a prompt's last token is always computed.
