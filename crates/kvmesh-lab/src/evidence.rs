@@ -35,6 +35,8 @@ pub struct Evidence {
     pub read_error_periods: Vec<(usize, std::ops::Range<f64>)>,
     /// The nodes that joined late, or got an old or empty disk, and so lacked the published texts.
     pub text_losses: Vec<Timed<usize>>,
+    /// The nodes that were no members at time 0.
+    pub late_nodes: Vec<usize>,
     /// Of the first revocation or forgery.
     pub trust_loss_time_s: Option<f64>,
     /// Each with the time at which it began.

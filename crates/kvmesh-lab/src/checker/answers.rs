@@ -8,7 +8,7 @@ use kvmesh_node::TokenSources;
 
 use super::Run;
 use super::prompts::{describe_prompt, get_wait_end_s, group_prompts_by_node};
-use super::templates::{get_template_wait_end_s, is_cut_off, may_lack_texts};
+use super::templates::{get_template_wait_end_s, may_lack_texts, may_refuse_template};
 use crate::evidence::{PromptEvidence, PromptOutcome, Timed};
 
 const MAX_FALLBACK_DELAY_S: f64 = 2.0;
@@ -32,8 +32,8 @@ pub struct PromptDelay {
     pub discarded_time_s: f64,
     /// The signers that the prompt restarted for, except those for which its node had restarted one before `sent_s`.
     pub lost_signer_nodes: Vec<usize>,
-    /// The part of `period` in which it or an earlier prompt may have waited for a selected template or
-    /// profile. Such a prompt already uses the engine, but its answer is withheld.
+    /// The part of `period` in which it may have waited for a selected template or profile, or in
+    /// which an earlier prompt used the engine while its own answer was withheld.
     pub template_wait_s: f64,
     pub sent_s: f64,
 }
@@ -80,10 +80,10 @@ pub(super) fn find_unanswered_prompts(run: &Run) -> Vec<String> {
             {
                 return None;
             }
-            // A box with an old disk lacks the template until it reaches another.
+            // A new box, or one with an old disk, lacks the template until it reaches a member.
             PromptOutcome::Failed { cause }
                 if cause.contains("could not check for newer templates")
-                    && is_cut_off(run, prompt) =>
+                    && may_refuse_template(run, prompt) =>
             {
                 return None;
             }
@@ -382,10 +382,9 @@ fn measure_prompt_delay(
         early_suspension_count: count_early_suspensions(trace, prompt),
         delay_s: own_time_s - compute_local_ttft_s(run, sources),
         lost_signer_nodes: list_newly_lost_signers(run, prompt),
-        template_wait_s: (prompts.iter())
-            .filter(|other| other.sent_s <= prompt.sent_s)
-            .map(|other| get_template_wait_end_s(run, other).min(period.end) - start_s)
-            .fold(0.0, f64::max),
+        template_wait_s: (get_template_wait_end_s(run, prompt) - start_s)
+            .max(sum_withheld_engine_time_s(run, prompts, prompt, start_s))
+            .max(0.0),
         sent_s: prompt.sent_s,
         discarded_time_s: find_discarded_time_s(trace, prompt),
         period,

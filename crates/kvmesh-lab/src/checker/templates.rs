@@ -56,7 +56,7 @@ fn check_version(
     }
     match prompt.template.is_template_current {
         None => return Some("but no is_template_current".into()),
-        Some(true) if is_cut_off(run, prompt) => {
+        Some(true) if is_cut_off(run, prompt, get_wait_end_s(prompt)) => {
             return Some("and is_template_current, although its node could reach no other".into());
         }
         Some(_) => {}
@@ -165,13 +165,14 @@ fn list_return_times_s(run: &Run, node: usize, min_pause_s: f64) -> impl Iterato
         .map(|period| period.end)
 }
 
-/// Whether the node of `prompt` could reach no other member since its start, or for long enough to notice.
-pub(super) fn is_cut_off(run: &Run, prompt: &PromptEvidence) -> bool {
+/// Whether the node of `prompt` could reach no other member since its start, or for long enough to
+/// notice, until `end_s`.
+fn is_cut_off(run: &Run, prompt: &PromptEvidence, end_s: f64) -> bool {
     let start_s = list_return_times_s(run, prompt.node, MAX_UNNOTICED_PAUSE_S)
         .filter(|time_s| *time_s <= prompt.sent_s)
         .fold(prompt.sent_s - MAX_UNNOTICED_OUTAGE_S, f64::max);
     let is_unreachable = |other: usize| {
-        let period = start_s..get_wait_end_s(prompt);
+        let period = start_s..end_s;
         run.timeline
             .subtract_outages([prompt.node, other], vec![period])
             .is_empty()
@@ -184,7 +185,7 @@ pub(super) fn is_cut_off(run: &Run, prompt: &PromptEvidence) -> bool {
 }
 
 /// Whether `node` lost its texts, and could not download them before `end_s`. One connected peer
-/// does not suffice, because it serves no text until it reaches a third box.
+/// does not suffice, because it serves no text until it reaches a third box, if there is one.
 pub(super) fn may_lack_texts(run: &Run, node: usize, end_s: f64) -> bool {
     let losses =
         (run.evidence.text_losses.iter()).filter(|loss| loss.value == node && loss.time_s <= end_s);
@@ -196,7 +197,66 @@ pub(super) fn may_lack_texts(run: &Run, node: usize, end_s: f64) -> bool {
         *other != node
             && (periods.iter()).any(|period| period.end - period.start > MAX_RECONNECTION_S)
     };
-    (run.settings.get_zone_nodes(node).filter(is_connected_peer)).count() < 2
+    let zone_nodes = run.settings.get_zone_nodes(node);
+    zone_nodes.clone().filter(is_connected_peer).count() < (zone_nodes.len() - 1).min(2)
+}
+
+/// Whether `prompt` may get a 503 because its node lacks the template and has no time for a read.
+pub(super) fn may_refuse_template(run: &Run, prompt: &PromptEvidence) -> bool {
+    let end_s = (get_wait_end_s(prompt) - MAX_OUTAGE_WAIT_S).max(prompt.sent_s);
+    (is_cut_off(run, prompt, end_s) || may_be_joining(run, prompt))
+        && may_lack_template(run, prompt)
+}
+
+/// Whether the node of `prompt` may lack every version of its template. It has one if it has used one
+/// since its start, or was connected to the first publisher for long enough since its last disk fault.
+fn may_lack_template(run: &Run, prompt: &PromptEvidence) -> bool {
+    let (evidence, node) = (run.evidence, prompt.node);
+    let Some(version) = get_versions(run, prompt).first() else {
+        return true;
+    };
+    let has_used_template = evidence.prompts.iter().any(|other| {
+        let period = other.sent_s..prompt.finished_s;
+        (other.node, &other.request.template_name) == (node, &prompt.request.template_name)
+            && matches!(other.outcome, PromptOutcome::Answered { .. })
+            && other.finished_s <= prompt.sent_s
+            && !(run.timeline.get_stops(node).iter()).any(|stop| period.contains(&stop.start))
+    });
+    if has_used_template {
+        return false;
+    }
+    let has_lost_texts = |node: usize| {
+        (evidence.text_losses.iter())
+            .any(|loss| loss.value == node && loss.time_s <= prompt.finished_s)
+    };
+    if has_lost_texts(node) && has_lost_texts(version.node) {
+        return true;
+    }
+    let loss_periods = (evidence.text_losses.iter())
+        .map(|loss| (loss.value, loss.time_s..loss.time_s))
+        .chain(evidence.removal_cause_periods.iter().cloned());
+    let start_s = loss_periods
+        .filter(|(index, period)| *index == node && period.start <= prompt.finished_s)
+        .map(|(_, period)| period.end)
+        .fold(version.confirmed_s, f64::max)
+        .min(prompt.sent_s);
+    let connections =
+        (run.timeline).subtract_outages([node, version.node], vec![start_s..prompt.sent_s]);
+    (connections.iter()).all(|period| period.end - period.start <= MAX_PROPAGATION_S)
+}
+
+/// Whether the node of `prompt` is new, and has had no time to join through a join address.
+fn may_be_joining(run: &Run, prompt: &PromptEvidence) -> bool {
+    let has_joined_through = |join_node: usize| {
+        let periods =
+            (run.timeline).subtract_outages([prompt.node, join_node], vec![0.0..prompt.sent_s]);
+        run.settings
+            .get_zone_nodes(prompt.node)
+            .contains(&join_node)
+            && (periods.iter()).any(|period| period.end - period.start > MAX_RECONNECTION_S)
+    };
+    run.evidence.late_nodes.contains(&prompt.node)
+        && !(run.settings.list_join_nodes().into_iter()).any(has_joined_through)
 }
 
 /// Until when the first token of `prompt` may wait for a current template. Without a recent fault

@@ -296,6 +296,7 @@ impl<'a> FaultyCluster<'a> {
         evidence.exempt_answer_lines = self.list_exempt_answer_lines(&evidence.prompts);
         evidence.removal_cause_periods = self.case.list_removal_cause_periods(true);
         evidence.read_error_periods = self.case.list_removal_cause_periods(false);
+        evidence.late_nodes = self.case.list_late_nodes();
         evidence.trust_loss_time_s = self.case.find_trust_loss_time_s();
         for injection in &self.case.injections {
             if let Action::LateJoin { node } | Action::RestoreDisk { node, .. } = injection.action {

@@ -166,6 +166,46 @@ fn a_withheld_answer_excuses_only_its_engine_time() {
 }
 
 #[test]
+fn only_a_cut_off_node_that_may_lack_the_template_may_refuse_it() {
+    for (loss_s, has_earlier_answer, expected) in [
+        (Some(30.0), false, &[][..]),
+        (Some(30.0), true, &[Unanswered]),
+        (Some(-100.0), false, &[Unanswered]),
+        (None, false, &[Unanswered]),
+    ] {
+        let mut fixture = create_fixture(-900.0, Some(2));
+        let mut earlier_prompt = fixture.evidence.prompts[0].clone();
+        (earlier_prompt.line, earlier_prompt.finished_s) = (1, 38.0);
+        (earlier_prompt.at_s, earlier_prompt.sent_s) = (33.0, 33.0);
+        let cause = "could not check for newer templates".into();
+        fixture.evidence.prompts[0].outcome = PromptOutcome::Failed { cause };
+        (fixture.evidence.prompts).extend(has_earlier_answer.then_some(earlier_prompt));
+        fixture.add_fault(39.5, FaultAction::Link(LinkFault::Partition), &[REQUESTER]);
+        let value = REQUESTER;
+        (fixture.evidence.text_losses).extend(loss_s.map(|time_s| Timed { time_s, value }));
+        fixture.assert_violations(expected);
+    }
+}
+
+#[test]
+fn an_earlier_template_wait_excuses_no_delay_beyond_its_engine_time() {
+    let mut fixture = create_fixture(-900.0, Some(2));
+    fixture.add_fault(89.0, FaultAction::Kill, &[REQUESTER]);
+    fixture.add_fault(90.0, FaultAction::Start, &[REQUESTER]);
+    let withheld = &mut fixture.evidence.prompts[0];
+    (withheld.line, withheld.at_s, withheld.sent_s) = (1, 99.0, 99.0);
+    (withheld.finished_s, withheld.outcome) = (150.0, create_answer(51.0, true));
+    fixture.evidence.prompts.push(PromptEvidence {
+        finished_s: 120.0,
+        outcome: create_answer(20.0, true),
+        ..create_prompt()
+    });
+    let delays = check_promises(&fixture.settings, &fixture.evidence).prompt_delays;
+    let delay = delays.iter().find(|delay| delay.line == 2).unwrap();
+    assert!(delay.template_wait_s < 0.5, "{delay:?}");
+}
+
+#[test]
 fn fetching_a_client_profile_is_reported() {
     let template_token_count = MARKED_TEXT.split_whitespace().count() + 1;
     for (extra_count, expected) in [(0, &[][..]), (1, &[Privacy])] {
