@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Findings;
 use super::case::{Action, Case, Edit, Injection};
-use super::changes::{ChangeLog, Request, Subject};
+use super::changes::{Change, ChangeLog, Request, Subject};
 use super::client_profiles::{CLIENT_TEMPLATE_NAME, ProfilePublisher};
 use super::currency::CurrencyChecker;
 use super::dishonesty::{WrongPositions, forge_block_files};
@@ -291,6 +291,16 @@ impl<'a> FaultyCluster<'a> {
         })
     }
 
+    /// An unconfirmed revocation that only the revoked node ever had cuts no link.
+    fn has_revocation_spread(&self, change: &Change) -> bool {
+        let is_known_elsewhere = |revocation: &Revocation| {
+            (revocation.get_known_periods().iter().enumerate()).any(|(node, periods)| {
+                node != revocation.node && periods.overlaps(&(0.0..f64::INFINITY))
+            })
+        };
+        change.confirmation_time.is_some() || self.revocation.get().is_none_or(is_known_elsewhere)
+    }
+
     /// Adds what the promise checker must know of the injections.
     pub fn complete_evidence(&self, evidence: &mut Evidence) {
         evidence.exempt_answer_lines = self.list_exempt_answer_lines(&evidence.prompts);
@@ -315,7 +325,7 @@ impl<'a> FaultyCluster<'a> {
                     };
                     evidence.publications.push(Timed { time_s, value });
                 }
-                (&Subject::Revocation(value), _) => {
+                (&Subject::Revocation(value), _) if self.has_revocation_spread(change) => {
                     evidence.revocations.push(Timed { time_s, value })
                 }
                 _ => {}
