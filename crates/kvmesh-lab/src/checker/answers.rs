@@ -33,7 +33,7 @@ pub struct PromptDelay {
     /// The signers that the prompt restarted for, except those for which its node had restarted one before `sent_s`.
     pub lost_signer_nodes: Vec<usize>,
     /// The part of `period` in which it may have waited for a selected template or profile, or in
-    /// which an earlier prompt used the engine while its own answer was withheld.
+    /// which another prompt used the engine while its own answer was withheld.
     pub template_wait_s: f64,
     pub sent_s: f64,
 }
@@ -223,8 +223,8 @@ fn measure_idle_time_s(
         })
 }
 
-/// An earlier prompt that waits for its template uses the engine meanwhile, but its client sees the
-/// end only after that wait. Returns how long after `start_s` such prompts may have used the engine.
+/// An earlier or preempting prompt that waits for its template uses the engine meanwhile, but its client
+/// sees the end only after that wait. Returns how long after `start_s` such prompts may have used the engine.
 fn sum_withheld_engine_time_s(
     run: &Run,
     prompts: &[&PromptEvidence],
@@ -233,15 +233,23 @@ fn sum_withheld_engine_time_s(
 ) -> f64 {
     let end_s = get_wait_end_s(prompt);
     let measure_engine_time_s = |other: &&PromptEvidence| {
-        let wait_s = (get_template_wait_end_s(run, other) - start_s).max(0.0);
+        let wait_s = (get_template_wait_end_s(run, other) - start_s.max(other.sent_s)).max(0.0);
         let PromptOutcome::Answered { sources, .. } = &other.outcome else {
             return wait_s;
         };
         let decode_time_s = other.request.max_tokens as f64 * CALIBRATED_DECODE_TIME.as_secs_f64();
         wait_s.min(compute_local_ttft_s(run, sources) + decode_time_s)
     };
+    let may_have_preempted = |other: &PromptEvidence| {
+        other.line != prompt.line
+            && run.evidence.traces[prompt.node].iter().any(|event| {
+                matches!(event.value, Event::PromptSuspended { .. })
+                    && (other.sent_s..end_s).contains(&event.time_s)
+            })
+    };
     (prompts.iter())
-        .filter(|other| other.sent_s < prompt.sent_s && other.finished_s > end_s)
+        .filter(|other| other.finished_s > end_s)
+        .filter(|other| other.sent_s < prompt.sent_s || may_have_preempted(other))
         .map(measure_engine_time_s)
         .sum()
 }
