@@ -1,6 +1,6 @@
 //! Keeps the prefixes that the next prompt most likely has in the engine, or decoded beside it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kvmesh_core::key::{BlockId, BlockKey};
 use kvmesh_core::layout::Layout;
@@ -100,10 +100,13 @@ impl Household {
     }
 
     /// The cached blocks that the next prompt most likely needs, best first, with at most
-    /// `max_tokens`. A block is at least as likely as its children, and precedes them.
-    pub fn rank_blocks(&self, max_tokens: usize) -> Vec<BlockId> {
+    /// `max_tokens` and `spare_tokens` more. A block precedes its children.
+    ///
+    /// Prompts come in series, so the last prompt's prefix is first among the spare tokens.
+    pub fn rank_blocks(&self, max_tokens: usize, spare_tokens: usize) -> Vec<BlockId> {
+        let state = self.state.lock();
         let mut weights = BTreeMap::<BlockKey, (BlockId, f64)>::new();
-        for (layout, weight) in self.state.lock().list_candidates(false) {
+        for (layout, weight) in state.list_candidates(false) {
             for id in self.cache.iter_cached_blocks(layout, 0) {
                 weights.entry(id.key).or_insert((id, 0.0)).1 += weight;
             }
@@ -112,11 +115,28 @@ impl Household {
         blocks.sort_by(|(left, left_weight), (right, right_weight)| {
             (right_weight.total_cmp(left_weight)).then(left.index.cmp(&right.index))
         });
-        let mut token_count = 0;
-        let fits = |id: &BlockId| {
-            token_count += usize::from(id.token_count);
-            token_count <= max_tokens
-        };
-        (blocks.into_iter().map(|(id, _)| id).take_while(fits)).collect()
+        let mut ids = Vec::from_iter(blocks.into_iter().map(|(id, _)| id));
+        let other_ids = ids.split_off(count_fitting_blocks(&ids, max_tokens));
+        if spare_tokens > 0 {
+            let latest_ids = (state.prefixes.entries.iter())
+                .filter(|entry| entry.is_latest)
+                .flat_map(|entry| entry.targets.iter().flatten())
+                .filter(|target| !target.is_staged)
+                .flat_map(|target| self.cache.iter_cached_blocks(&target.layout, 0));
+            let mut keys = BTreeSet::from_iter(ids.iter().map(|id| id.key));
+            ids.extend(latest_ids.chain(other_ids).filter(|id| keys.insert(id.key)));
+            ids.truncate(count_fitting_blocks(&ids, max_tokens + spare_tokens));
+        }
+        ids
     }
+}
+
+/// The number of leading `ids` that have at most `max_tokens` together.
+fn count_fitting_blocks(ids: &[BlockId], max_tokens: usize) -> usize {
+    let mut token_count = 0;
+    let fits = |id: &&BlockId| {
+        token_count += usize::from(id.token_count);
+        token_count <= max_tokens
+    };
+    ids.iter().take_while(fits).count()
 }

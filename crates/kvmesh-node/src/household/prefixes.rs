@@ -99,6 +99,9 @@ pub struct Entry {
     pub prefix: Prefix,
     pub use_count: f64,
     pub is_recurring: bool,
+    /// Whether the last prompt had this prefix.
+    #[serde(skip)]
+    pub is_latest: bool,
     /// On the text in effect and on the staged text. `None` until they are tokenized.
     #[serde(skip)]
     pub targets: Option<Vec<Target>>,
@@ -136,6 +139,7 @@ impl PrefixTable {
         }
         for entry in &mut self.entries {
             entry.use_count *= compute_decay_factor(1.0, HALF_LIFE_PROMPTS);
+            entry.is_latest = false;
         }
         let stable_part = (self.entries.iter())
             .filter(|entry| entry.prefix != prefix)
@@ -170,12 +174,14 @@ impl PrefixTable {
     fn count_use(&mut self, prefix: Prefix, is_recurring: bool) -> bool {
         if let Some(entry) = self.entries.iter_mut().find(|entry| entry.prefix == prefix) {
             entry.use_count += 1.0;
+            entry.is_latest = true;
             return !std::mem::replace(&mut entry.is_recurring, true);
         }
         self.entries.push(Entry {
             prefix,
             use_count: 1.0,
             is_recurring,
+            is_latest: true,
             targets: None,
         });
         is_recurring

@@ -154,9 +154,9 @@ impl Scheduler {
         }
         let max_tokens =
             self.env.model_info.max_snapshot_tokens / SNAPSHOT_TOKENS_PER_DECODED_TOKEN;
-        let ids =
-            (self.household).rank_blocks(max_tokens.min(self.work.count_free_snapshot_tokens()));
-        if let Err(error) = sequence.update_decoded_tier(&ids).await {
+        let snapshot_tokens = max_tokens.min(self.work.count_free_snapshot_tokens());
+        let ids = (self.household).rank_blocks(snapshot_tokens, sequence.count_shareable_tokens());
+        if let Err(error) = sequence.update_decoded_tier(&ids, snapshot_tokens).await {
             log_engine_error(&error);
             erase_state(sequence).await;
         }

@@ -17,7 +17,7 @@ use kvmesh_engine::{
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::cache::decoded::{DecodedBlock, DecodedTier};
+use crate::cache::decoded::{DecodedBlock, DecodedTier, UNUSED_TOKENS_PER_DECODED_TOKEN};
 use crate::cache::{BlockCache, WriteRequest};
 use crate::environment::Environment;
 use crate::trust::Trust;
@@ -216,7 +216,9 @@ impl EngineSequence {
             .min(layout.tokens().len() - 1);
         let start = start - start % unit;
         let snapshot_tokens = self.engine.token_count() - start;
-        (self.decoded_tier).shrink_to(max_tokens.saturating_sub(snapshot_tokens));
+        let tier_tokens = &mut self.decoded_tier.snapshot_tokens;
+        *tier_tokens = max_tokens.saturating_sub(snapshot_tokens).min(*tier_tokens);
+        self.reserve_context(self.engine.token_count());
         Ok(SuspendedSequence {
             snapshot: self.engine.suspend(start).await?,
             provenance: self.get_provenance(usize::MAX),
@@ -255,6 +257,7 @@ impl EngineSequence {
             "the tokens before position {start} differ"
         );
         self.start_import(start, &suspended.provenance).await?;
+        self.reserve_context(suspended.token_range().end);
         self.engine.resume(suspended.snapshot).await?;
         (self.tokens, self.answer) = (suspended.tokens, suspended.answer);
         self.fetched_headers = suspended.fetched_headers;
@@ -328,6 +331,7 @@ impl EngineSequence {
         self.discard_deferred_blocks();
         self.engine.truncate(token_count).await?;
         self.tokens.truncate(self.engine.token_count());
+        self.decoded_tier.record_truncation(self.tokens.len());
         Ok(())
     }
 
@@ -343,19 +347,42 @@ impl EngineSequence {
         };
         let range = first.token_range().start..last.token_range().end;
         self.start_import(range.start, provenance).await?;
+        self.reserve_context(range.end);
         self.engine.import(&tokens[range.clone()], slices).await?;
         self.tokens.extend(&tokens[range]);
         Ok(())
     }
 
+    /// The tokens that the engine's sequence and the decoded tier share the memory of. Other
+    /// engines allocate their whole context at the start.
+    pub fn count_shareable_tokens(&self) -> usize {
+        match self.env.model_info.state_reuse {
+            StateReuse::WholeSlices => self.env.model_info.context_tokens,
+            _ => 0,
+        }
+    }
+
+    /// Drops the decoded blocks whose memory a sequence of `token_count` tokens needs.
+    fn reserve_context(&mut self, token_count: usize) {
+        let unused_tokens = self.count_shareable_tokens().saturating_sub(token_count);
+        (self.decoded_tier).shrink(unused_tokens / UNUSED_TOKENS_PER_DECODED_TOKEN);
+    }
+
     /// Drops the decoded blocks that are not among `ranked_ids`, and copies those that the engine holds.
-    pub async fn update_decoded_tier(&mut self, ranked_ids: &[BlockId]) -> Result<(), EngineError> {
+    /// The tier may use `snapshot_tokens` of the snapshots' memory.
+    pub async fn update_decoded_tier(
+        &mut self,
+        ranked_ids: &[BlockId],
+        snapshot_tokens: usize,
+    ) -> Result<(), EngineError> {
         let trust = self.trust.clone();
         let get_rank = |block: &DecodedBlock| {
             let rank = ranked_ids.iter().position(|id| id.key == block.key);
             rank.filter(|_| trust.is_trusted(&block.provenance))
         };
+        self.decoded_tier.snapshot_tokens = snapshot_tokens;
         self.decoded_tier.retain_ranked(get_rank);
+        self.reserve_context(self.engine.token_count());
         let mut ids = ranked_ids.to_vec();
         ids.retain(|id| {
             id.token_range().end <= self.tokens.len() && self.decoded_tier.get(&id.key).is_none()
@@ -370,6 +397,7 @@ impl EngineSequence {
                 key: id.key,
                 provenance: self.get_provenance(id.token_range().end),
                 copy: self.engine.copy_state(id.token_range()).await?,
+                is_shared: self.count_shareable_tokens() > 0,
             });
         }
         self.decoded_tier.retain_ranked(get_rank);
@@ -377,7 +405,7 @@ impl EngineSequence {
     }
 
     pub fn clear_decoded_tier(&mut self) {
-        self.decoded_tier.shrink_to(0);
+        self.decoded_tier = DecodedTier::default();
     }
 
     /// Appends the decoded copy of the block `id` of `tokens`, which contains the current position.
@@ -395,6 +423,9 @@ impl EngineSequence {
         self.start_import(range.start, &block.provenance).await?;
         self.engine.append_copy(block.copy).await?;
         self.tokens.extend(&tokens[range]);
+        if self.count_shareable_tokens() > 0 {
+            self.decoded_tier.mark_shared(&id.key);
+        }
         Ok(true)
     }
 
@@ -419,6 +450,7 @@ impl EngineSequence {
         interrupt: &CancellationToken,
     ) -> Result<(), EngineError> {
         let (start, started_at) = (self.tokens.len(), Instant::now());
+        self.reserve_context(tokens.len());
         self.engine.prefill(&tokens[start..], interrupt).await?;
         self.tokens
             .extend(&tokens[start..self.engine.token_count()]);
@@ -452,6 +484,7 @@ impl EngineSequence {
             }
             Some(_) => {}
         }
+        self.reserve_context(self.engine.token_count() + 1);
         let generated = self.engine.generate_token().await?;
         match &generated {
             Some(generated) => self.answer.tokens.push(generated.token),

@@ -168,6 +168,34 @@ fn recurring_prefix_is_not_decoded_again_after_another_prompt() {
 }
 
 #[test]
+fn unused_context_keeps_the_last_prefix_decoded_until_a_long_prompt_needs_it() {
+    for (other_token_count, is_fast) in [(100, true), (7500, false)] {
+        run_simulation(async move {
+            let mut settings = Settings::with_realistic_engine();
+            settings.engine.profile.max_snapshot_tokens = 400;
+            settings.engine.profile.reuses_whole_slices = true;
+            settings.engine.profile.reuses_generated_state = true;
+            let mesh = TestMesh::start(1, settings).await;
+            let frequent_request = create_request(&create_text("frequent", 1200), 0);
+            for _ in 0..5 {
+                mesh.ask(0, frequent_request.clone()).await;
+            }
+            // Its import takes 1.2 s. The idle box replaces it with the frequent prefix.
+            let request = create_request(&create_text("recent", 1200), 0);
+            for index in 0..3 {
+                let answer = mesh.ask(0, request.clone()).await;
+                assert_eq!(answer.ttft_s < 0.7, index > 0, "{answer:?}");
+                sleep_seconds(5).await;
+            }
+            let other_request = create_request(&create_text("other", other_token_count), 0);
+            mesh.ask(0, other_request).await;
+            let answer = mesh.ask(0, request).await;
+            assert_eq!(answer.ttft_s < 0.7, is_fast, "{answer:?}");
+        });
+    }
+}
+
+#[test]
 fn decoded_blocks_are_not_used_after_the_revocation_of_a_signer() {
     run_simulation(async {
         let settings = Settings {
