@@ -13,7 +13,7 @@ use crate::model::{Model, SliceRotations};
 use crate::pool::Pool;
 use crate::products::Operands;
 use crate::rows::{RowOperation, add_row, apply_operations, is_bounded, quantize_row};
-use crate::simd::{InputBlock, InstructionSet, LANE_COUNT, Lanes, Line, Simd};
+use crate::simd::{InstructionSet, LANE_COUNT, Lanes, Line, Simd};
 use crate::state::{MAX_DRAFT_TOKENS, RawSlice, State, write_layer};
 
 /// Tasks of row operations have at least this many values, which outweighs their dispatch.
@@ -83,7 +83,6 @@ struct Buffers {
     inputs: Vec<Activations>,
     /// The input of a branch's last matrix.
     hidden: Vec<Activations>,
-    input_blocks: Vec<InputBlock<2>>,
     projections: [Rows; 3],
     queries: Vec<QueryGroup>,
     raw_rows: Rows,
@@ -254,12 +253,7 @@ impl<'a, S: Simd> Pass<'a, S> {
             self.finish_branch(&layer.attention_output.matrix);
             self.start_branch(&layer.attention_output.operations, &layer.feed_forward_norm);
             let (token_count, weights) = (self.count_tokens(), self.model.weights());
-            let Buffers {
-                inputs,
-                hidden,
-                input_blocks,
-                ..
-            } = &mut *self.buffers;
+            let Buffers { inputs, hidden, .. } = &mut *self.buffers;
             let output = get_prefix(
                 hidden,
                 token_count * layer.down.matrix.count_groups(),
@@ -270,7 +264,6 @@ impl<'a, S: Simd> Pass<'a, S> {
                 weights,
                 inputs,
                 token_count,
-                input_blocks,
             }
             .multiply_gated(simd, self.pool, layer.gate, matrices, output);
             self.finish_branch(&layer.down.matrix);
@@ -356,20 +349,12 @@ impl<'a, S: Simd> Pass<'a, S> {
 
     /// Multiplies `matrix` with `Buffers::hidden`.
     fn finish_branch(&mut self, matrix: &Matrix) {
-        let (
-            token_count,
-            Buffers {
-                hidden,
-                branch,
-                input_blocks,
-                ..
-            },
-        ) = (self.count_tokens(), &mut *self.buffers);
+        let (token_count, Buffers { hidden, branch, .. }) =
+            (self.count_tokens(), &mut *self.buffers);
         let operands = Operands {
             weights: self.model.weights(),
             inputs: hidden,
             token_count,
-            input_blocks,
         };
         operands.multiply(
             self.simd,
@@ -403,7 +388,6 @@ impl<'a, S: Simd> Pass<'a, S> {
             weights: model.weights(),
             inputs: &buffers.inputs,
             token_count,
-            input_blocks: &mut buffers.input_blocks,
         };
         let products = [
             (&layer.query.matrix, &mut *queries),
@@ -548,18 +532,12 @@ impl<'a, S: Simd> Pass<'a, S> {
     fn compute_logits(&mut self) -> Result<(), EvaluateError> {
         let (simd, token_count, output) =
             (self.simd, self.count_tokens(), &self.model.network.output);
-        let Buffers {
-            inputs,
-            logits,
-            input_blocks,
-            ..
-        } = &mut *self.buffers;
+        let Buffers { inputs, logits, .. } = &mut *self.buffers;
         let logits = logits.get_output(&output.matrix, token_count);
         let operands = Operands {
             weights: self.model.weights(),
             inputs,
             token_count,
-            input_blocks,
         };
         operands.multiply(simd, self.pool, [(&output.matrix, &mut *logits)]);
         let row_vectors = logits.len() / token_count;

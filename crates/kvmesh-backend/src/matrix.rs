@@ -8,10 +8,7 @@ use std::ops::Range;
 use half::f16;
 
 use crate::quantize::Input;
-use crate::simd::{
-    AMX_TOKENS, BYTE_BIAS, Encoding, InputBlock, LANE_COUNT, Lanes, Line, Simd, TileRegisters,
-    Vector,
-};
+use crate::simd::{BYTE_BIAS, Encoding, LANE_COUNT, Lanes, Line, Simd, Vector};
 
 pub const GROUP_COLUMNS: usize = 32;
 pub const TILE_ROWS: usize = 2 * LANE_COUNT;
@@ -84,11 +81,6 @@ impl Format {
 
     const fn has_run_scales(self) -> bool {
         matches!(self, Self::Centered6 | Self::UnpackedRuns)
-    }
-
-    /// The runs of 16 columns that share a scale.
-    pub const fn count_scale_runs(self) -> usize {
-        if self.has_run_scales() { 1 } else { 2 }
     }
 
     const fn get_encoding(self) -> Encoding {
@@ -183,23 +175,6 @@ impl Format {
         };
         (scale, offset)
     }
-
-    /// Adds the integer `sum` of a group, or of a run if each has a scale, to a token's `total`.
-    /// `input_sum` covers the same columns.
-    #[inline(always)]
-    fn add_scaled_sum<S: Simd>(
-        self,
-        simd: S,
-        total: &mut S::Vector,
-        sum: S::Vector,
-        (scale, offset): (S::Vector, S::Vector),
-        (input_scale, input_sum): (f32, f32),
-    ) {
-        *total = (sum.convert_integers()).mul_add(scale * simd.splat(input_scale), *total);
-        if self.get_encoding() == Encoding::Small {
-            *total = offset.mul_add(simd.splat(input_sum), *total);
-        }
-    }
 }
 
 #[derive(Clone)]
@@ -271,7 +246,7 @@ pub fn unpack_tile<'a, S: Simd>(
         };
     }
     (
-        dispatch_format!(Nonlinear4 Centered4 Centered5 Centered6 Offset4 Offset5),
+        dispatch_format!(Centered4 Centered5 Centered6 Offset4 Offset5),
         buffer,
     )
 }
@@ -283,17 +258,13 @@ fn unpack_groups<S: Simd>(
     tile: &[Line],
     buffer: &mut Vec<Line>,
 ) -> Format {
-    let (unpacked, run_count) = match format {
-        Format::Nonlinear4 => (Format::Signed8, 0),
-        Format::Centered6 => (Format::UnpackedRuns, 2),
-        _ => (Format::Unpacked, 1),
+    let (unpacked, run_count) = match format.has_run_scales() {
+        true => (Format::UnpackedRuns, 2),
+        false => (Format::Unpacked, 1),
     };
     let groups = tile.chunks_exact(format.count_group_lines());
     buffer.resize(groups.len() * unpacked.count_group_lines(), Line::ZERO);
     for (group, output) in groups.zip(buffer.chunks_exact_mut(unpacked.count_group_lines())) {
-        if unpacked == Format::Signed8 {
-            output[16] = group[2 * format.count_code_bits()];
-        }
         unroll!(panel < 2, {
             let planes = &group[panel * format.count_code_bits()..];
             unroll!(run < 2, {
@@ -398,20 +369,17 @@ fn multiply_panels<S: Simd, const FORMAT: usize, const PANELS: usize, const TOKE
             }
             if run == 1 || format.has_run_scales() {
                 unroll!(panel < PANELS, {
-                    let parameters = format.load_parameters(simd, group, first_panel + panel, run);
+                    let (scale, offset) =
+                        format.load_parameters(simd, group, first_panel + panel, run);
                     for token in 0..TOKENS {
-                        let (sum, total) = (sums[token][panel], &mut totals[token][panel]);
-                        let input_sum = match format.has_run_scales() {
-                            true => inputs[token].run_sums[run],
-                            false => inputs[token].sum,
-                        };
-                        format.add_scaled_sum(
-                            simd,
-                            total,
-                            sum,
-                            parameters,
-                            (inputs[token].scale, input_sum),
-                        );
+                        let (input, total) = (inputs[token], &mut totals[token][panel]);
+                        let sum = sums[token][panel].convert_integers();
+                        *total = sum.mul_add(scale * simd.splat(input.scale), *total);
+                        if format.has_run_scales() {
+                            *total = offset.mul_add(simd.splat(input.run_sums[run]), *total);
+                        } else if encoding == Encoding::Small {
+                            *total = offset.mul_add(simd.splat(input.sum), *total);
+                        }
                     }
                 });
             }
@@ -423,98 +391,4 @@ fn multiply_panels<S: Simd, const FORMAT: usize, const PANELS: usize, const TOKE
             output[token][first_panel + panel] = totals[token][panel].to_lanes();
         }
     }
-}
-
-/// Like [`multiply_tile`], for `AMX_TOKENS` tokens and a format that `unpack_tile` returns.
-/// `registers` are configured for `Format::count_scale_runs`.
-#[inline(never)]
-pub fn multiply_tile_with_amx<S: Simd>(
-    simd: S,
-    registers: &TileRegisters,
-    format: Format,
-    tile: &[Line],
-    inputs: &[InputBlock<2>],
-    upcoming_lines: &[Line],
-    output: &mut [TileOutput; AMX_TOKENS],
-) {
-    macro_rules! dispatch_format {
-        ($($format:ident)*) => {
-            match format {
-                $(Format::$format => vectorize!(simd, {
-                    multiply_panels_with_amx(simd, registers, Format::$format, tile, inputs, upcoming_lines, output)
-                }),)*
-                _ => unreachable!("{format:?} has no AMX kernel"),
-            }
-        };
-    }
-    dispatch_format!(Signed8 Unpacked UnpackedRuns)
-}
-
-#[inline(always)]
-fn multiply_panels_with_amx<S: Simd>(
-    simd: S,
-    registers: &TileRegisters,
-    format: Format,
-    tile: &[Line],
-    inputs: &[InputBlock<2>],
-    upcoming_lines: &[Line],
-    output: &mut [TileOutput; AMX_TOKENS],
-) {
-    let (group_lines, group_steps) = (format.count_group_lines(), 2 / format.count_scale_runs());
-    let group_count = tile.len() / group_lines;
-    let inputs = &inputs[..group_count];
-    let panel_steps = group_count * group_steps;
-    let prefetch_count = upcoming_lines.len().div_ceil(2 * panel_steps);
-    // Returns the panel, the group and the run.
-    let locate_step = |step: usize| {
-        let panel = usize::from(step >= panel_steps);
-        let step = step - panel * panel_steps;
-        (panel, step / group_steps, step % group_steps)
-    };
-    let mut totals = [simd.splat(0.0); AMX_TOKENS];
-    registers.multiply_all(
-        format.get_encoding(),
-        2 * panel_steps,
-        #[inline(always)]
-        |step| {
-            for line in step * prefetch_count..(step + 1) * prefetch_count {
-                simd.prefetch(upcoming_lines.as_ptr().wrapping_add(line));
-            }
-            let (panel, index, run) = locate_step(step);
-            (
-                inputs[index].get_rows(run),
-                &tile[index * group_lines + 8 * panel + 4 * run..],
-            )
-        },
-        #[inline(always)]
-        |step, sums| {
-            let (panel, index, run) = locate_step(step);
-            let group = &tile[index * group_lines..][..group_lines];
-            let parameters = format.load_parameters(simd, group, panel, run);
-            let input = &inputs[index];
-            let input_sums = match format.has_run_scales() {
-                true => &input.run_sums[run],
-                false => &input.sums,
-            };
-            for token in 0..AMX_TOKENS {
-                let mut sum = simd.load_line(&sums[token]);
-                if format.get_encoding() == Encoding::Biased {
-                    sum = sum.add_integers(simd.splat_bits(input.corrections[token]));
-                }
-                format.add_scaled_sum(
-                    simd,
-                    &mut totals[token],
-                    sum,
-                    parameters,
-                    (input.scales[token], input_sums[token]),
-                );
-            }
-            if step + 1 == (panel + 1) * panel_steps {
-                for token in 0..AMX_TOKENS {
-                    output[token][panel] = totals[token].to_lanes();
-                    totals[token] = simd.splat(0.0);
-                }
-            }
-        },
-    );
 }

@@ -2,32 +2,25 @@
 
 use std::ops::Range;
 
-use crate::matrix::{
-    Activations, Format, Matrix, TileOutput, multiply_tile, multiply_tile_with_amx, unpack_tile,
-};
+use crate::matrix::{Activations, Format, Matrix, TileOutput, multiply_tile, unpack_tile};
 use crate::pool::{Pool, SharedSlice};
 use crate::quantize::quantize_groups;
 use crate::rows::Gate;
-use crate::simd::{
-    AMX_TOKENS, Amx, InputBlock, LANE_COUNT, Lanes, Line, Simd, TileRegisters, Vector,
-};
+use crate::simd::{LANE_COUNT, Lanes, Line, MAX_TILE_TOKENS, Simd, Vector};
 
 /// How far the products of one token prefetch ahead. More would reach into another thread's tiles.
 const PREFETCH_LINES: usize = 64;
 /// With this many passes over a tile, unpacking its codes once costs less than doing so in each.
 const MIN_UNPACKED_PASSES: usize = 4;
-/// The matrix unit always computes `AMX_TOKENS`, in the time that the vector units need for about 10.
-const MIN_AMX_TOKENS: usize = 12;
 /// A thread gets several tasks only if each has this many groups, times tokens.
 const MIN_TASK_GROUPS: usize = 8192;
 
 /// The operands that the matrices of one step share. `inputs` has one row per token.
+#[derive(Clone, Copy)]
 pub struct Operands<'a> {
     pub weights: &'a [Line],
     pub inputs: &'a [Activations],
     pub token_count: usize,
-    /// Scratch space for the matrix unit's copy of `inputs`, by pass and group.
-    pub input_blocks: &'a mut Vec<InputBlock<2>>,
 }
 
 struct Tile<'a> {
@@ -65,38 +58,8 @@ impl Operands<'_> {
         });
     }
 
-    #[inline(always)]
-    fn select_amx<S: Simd>(&self, simd: S) -> Option<Amx> {
-        simd.get_amx()
-            .filter(|_| self.token_count >= MIN_AMX_TOKENS)
-    }
-
-    fn fill_input_blocks<S: Simd>(&mut self, simd: S, pool: &mut Pool, group_count: usize) {
-        if self.select_amx(simd).is_none() {
-            return;
-        }
-        let pass_count = self.count_passes(simd);
-        let block_count = self.input_blocks.len().max(pass_count * group_count);
-        self.input_blocks.resize(block_count, InputBlock::ZERO);
-        let inputs = self.inputs[..self.token_count * group_count].chunks(AMX_TOKENS * group_count);
-        let mut passes = Vec::from_iter(inputs.zip(self.input_blocks.chunks_mut(group_count)));
-        pool.for_each_item(&mut passes, |_, (inputs, blocks)| {
-            vectorize!(simd, {
-                for (token, row) in (0..AMX_TOKENS).zip(inputs.chunks(group_count)) {
-                    for (input, block) in row.iter().zip(&mut **blocks) {
-                        block.set_token(token, input);
-                    }
-                }
-            })
-        });
-    }
-
-    #[inline(always)]
-    fn count_passes<S: Simd>(&self, simd: S) -> usize {
-        match self.select_amx(simd) {
-            Some(_) => self.token_count.div_ceil(AMX_TOKENS),
-            None => self.token_count.div_ceil(S::TILE_TOKENS),
-        }
+    fn count_passes<S: Simd>(&self) -> usize {
+        self.token_count.div_ceil(S::TILE_TOKENS)
     }
 
     #[inline(always)]
@@ -117,11 +80,9 @@ impl Operands<'_> {
             .weights
             .get(range.start + distance..range.end + distance)
             .unwrap_or_default();
-        let is_unpacked =
-            self.select_amx(simd).is_some() || self.count_passes(simd) >= MIN_UNPACKED_PASSES;
-        let (format, lines) = match is_unpacked {
-            true => unpack_tile(simd, matrix.format, &self.weights[range], buffer),
-            false => (matrix.format, &self.weights[range]),
+        let (format, lines) = match self.count_passes::<S>() {
+            MIN_UNPACKED_PASSES.. => unpack_tile(simd, matrix.format, &self.weights[range], buffer),
+            _ => (matrix.format, &self.weights[range]),
         };
         Tile {
             format,
@@ -138,32 +99,16 @@ impl Operands<'_> {
         simd: S,
         tile: &Tile,
         pass: usize,
-        registers: &mut Option<TileRegisters>,
-        output: &mut [TileOutput; AMX_TOKENS],
+        output: &mut [TileOutput; MAX_TILE_TOKENS],
     ) -> Range<usize> {
-        let pass_count = self.count_passes(simd);
-        let upcoming_lines =
-            &tile.upcoming_lines[get_part(tile.upcoming_lines.len(), pass_count, pass)];
-        if let Some(amx) = self.select_amx(simd) {
-            multiply_tile_with_amx(
-                simd,
-                // SAFETY: a task has one such variable, and a thread runs one task at a time.
-                unsafe { amx.configure_registers(registers, tile.format.count_scale_runs()) },
-                tile.format,
-                tile.lines,
-                &self.input_blocks[pass * tile.group_count..],
-                upcoming_lines,
-                output,
-            );
-            return pass * AMX_TOKENS..self.token_count.min((pass + 1) * AMX_TOKENS);
-        }
+        let pass_count = self.count_passes::<S>();
         let tokens = get_part(self.token_count, pass_count, pass);
         multiply_tile(
             simd,
             tile.format,
             tile.lines,
             &self.inputs[tokens.start * tile.group_count..],
-            upcoming_lines,
+            &tile.upcoming_lines[get_part(tile.upcoming_lines.len(), pass_count, pass)],
             &mut output[..tokens.len()],
         );
         tokens
@@ -171,12 +116,11 @@ impl Operands<'_> {
 
     /// Writes each matrix's products into its output, with one row of whole tiles per token.
     pub fn multiply<S: Simd, const COUNT: usize>(
-        mut self,
+        &self,
         simd: S,
         pool: &mut Pool,
         products: [(&Matrix, &mut [Lanes]); COUNT],
     ) {
-        self.fill_input_blocks(simd, pool, products[0].0.count_groups());
         let products = products
             .map(|(matrix, output)| (matrix, SharedSlice::new(output.as_chunks_mut::<2>().0)));
         let tile_count = products
@@ -189,20 +133,14 @@ impl Operands<'_> {
             products[0].0.count_groups(),
             |mut tiles| {
                 vectorize!(simd, {
-                    let mut totals = [[[0.0; LANE_COUNT]; 2]; AMX_TOKENS];
-                    let (mut buffer, mut registers) = (Vec::new(), None);
+                    let mut totals = [[[0.0; LANE_COUNT]; 2]; MAX_TILE_TOKENS];
+                    let mut buffer = Vec::new();
                     for (matrix, output) in &products {
                         let row_tiles = matrix.count_tiles();
                         for tile in tiles.start..tiles.end.min(row_tiles) {
                             let weights = self.prepare_tile(simd, matrix, tile, &mut buffer);
-                            for pass in 0..self.count_passes(simd) {
-                                let tokens = self.run_pass(
-                                    simd,
-                                    &weights,
-                                    pass,
-                                    &mut registers,
-                                    &mut totals,
-                                );
+                            for pass in 0..self.count_passes::<S>() {
+                                let tokens = self.run_pass(simd, &weights, pass, &mut totals);
                                 for (token, totals) in tokens.zip(&totals) {
                                     let index = token * row_tiles + tile;
                                     // SAFETY: no other task has this tile.
@@ -221,28 +159,26 @@ impl Operands<'_> {
 
     /// Writes `gate(gate_matrix * input) * (up_matrix * input)`. A tile of it is a group of `output`.
     pub fn multiply_gated<S: Simd>(
-        mut self,
+        &self,
         simd: S,
         pool: &mut Pool,
         gate: Gate,
         [gate_matrix, up_matrix]: [&Matrix; 2],
         output: &mut [Activations],
     ) {
-        self.fill_input_blocks(simd, pool, gate_matrix.count_groups());
         let (tile_count, output) = (gate_matrix.count_tiles(), SharedSlice::new(output));
         self.run_tasks(pool, tile_count, 2 * gate_matrix.count_groups(), |tiles| {
             vectorize!(simd, {
-                let mut gates = [[[0.0; LANE_COUNT]; 2]; AMX_TOKENS];
+                let mut gates = [[[0.0; LANE_COUNT]; 2]; MAX_TILE_TOKENS];
                 let (mut ups, mut lines) = (gates, vec![Line::ZERO; 2 * self.token_count]);
                 let rows: &mut [TileOutput] = bytemuck::cast_slice_mut(&mut lines);
                 let (mut gate_buffer, mut up_buffer) = (Vec::new(), Vec::new());
-                let mut registers = None;
                 for tile in tiles {
                     let gate_tile = self.prepare_tile(simd, gate_matrix, tile, &mut gate_buffer);
                     let up_tile = self.prepare_tile(simd, up_matrix, tile, &mut up_buffer);
-                    for pass in 0..self.count_passes(simd) {
-                        self.run_pass(simd, &gate_tile, pass, &mut registers, &mut gates);
-                        let tokens = self.run_pass(simd, &up_tile, pass, &mut registers, &mut ups);
+                    for pass in 0..self.count_passes::<S>() {
+                        self.run_pass(simd, &gate_tile, pass, &mut gates);
+                        let tokens = self.run_pass(simd, &up_tile, pass, &mut ups);
                         for ((gates, ups), row) in gates.iter().zip(&ups).zip(&mut rows[tokens]) {
                             for panel in 0..2 {
                                 let factor = gate.apply(simd, simd.load(&gates[panel]));

@@ -4,11 +4,11 @@ use std::arch::x86_64::*;
 use std::ops::{Add, Div, Mul, Range, Sub};
 
 use super::vnni::{add_dot_products, compute_corrections};
-use super::{Amx, Encoding, LANE_COUNT, Lanes, Line, Simd, Vector};
+use super::{Encoding, LANE_COUNT, Lanes, Line, Simd, Vector};
 use crate::quantize::Input;
 
 #[derive(Clone, Copy)]
-pub struct Avx512(Option<Amx>);
+pub struct Avx512(());
 
 #[derive(Clone, Copy)]
 pub struct Avx512Vector([__m512; 1]);
@@ -19,11 +19,7 @@ impl Avx512 {
             && is_x86_feature_detected!("avx512bw")
             && is_x86_feature_detected!("avx512vl")
             && is_x86_feature_detected!("avx512dq");
-        is_supported.then_some(Self(None))
-    }
-
-    pub fn detect_with_amx() -> Option<Self> {
-        Self::detect().and_then(|_| Some(Self(Some(Amx::detect()?))))
+        is_supported.then_some(Self(()))
     }
 }
 
@@ -144,11 +140,6 @@ impl Simd for Avx512 {
     #[inline(always)]
     fn compute_corrections<const RUNS: usize>(self, set_sums: [[i16; 2]; RUNS]) -> [i32; RUNS] {
         compute_corrections(set_sums)
-    }
-
-    #[inline(always)]
-    fn get_amx(self) -> Option<Amx> {
-        self.0
     }
 
     #[inline(always)]

@@ -94,7 +94,6 @@ macro_rules! implement_operators {
     )*};
 }
 
-mod amx;
 #[cfg(target_arch = "aarch64")]
 mod arm;
 #[cfg(target_arch = "x86_64")]
@@ -109,7 +108,6 @@ use std::ops::{Add, Div, Mul, Range, Sub};
 
 use bytemuck::{Pod, Zeroable};
 
-pub use self::amx::{AMX_TOKENS, Amx, InputBlock, InputRows, TileRegisters};
 pub use self::scalar::Scalar;
 use crate::quantize::Input;
 
@@ -229,12 +227,6 @@ pub trait Simd: Copy + Send + Sync {
         [0; RUNS]
     }
 
-    /// Returns the matrix unit, which is faster for batches.
-    #[inline(always)]
-    fn get_amx(self) -> Option<Amx> {
-        None
-    }
-
     /// Starts loading `line` into the cache. It may be dangling.
     #[inline(always)]
     fn prefetch(self, _line: *const Line) {}
@@ -292,11 +284,6 @@ impl InstructionSet {
             (avx2::Avx2::detect().map(Variant::AvxVnni), "avx-vnni"),
             #[cfg(target_arch = "x86_64")]
             (avx512::Avx512::detect().map(Variant::Avx512), "avx512"),
-            #[cfg(target_arch = "x86_64")]
-            (
-                avx512::Avx512::detect_with_amx().map(Variant::Avx512),
-                "amx",
-            ),
             #[cfg(target_arch = "aarch64")]
             (arm::Neon::detect().map(Variant::Neon), "neon"),
             #[cfg(target_arch = "aarch64")]
@@ -319,7 +306,7 @@ impl InstructionSet {
         (candidates.iter().copied())
             .rfind(|candidate| match name {
                 "" => true,
-                "vnni" => matches!(candidate.name(), "avx-vnni" | "avx512" | "amx"),
+                "vnni" => matches!(candidate.name(), "avx-vnni" | "avx512"),
                 _ => candidate.name() == name,
             })
             .ok_or_else(|| InstructionSetError {
@@ -336,9 +323,7 @@ impl InstructionSet {
 #[test]
 fn vnni_selects_the_fastest_kernels_with_those_instructions() {
     let fastest = InstructionSet::find_by_name("").unwrap().name();
-    let expected = ["avx-vnni", "avx512", "amx"]
-        .contains(&fastest)
-        .then_some(fastest);
+    let expected = ["avx-vnni", "avx512"].contains(&fastest).then_some(fastest);
     let actual = InstructionSet::find_by_name("vnni").ok();
     assert_eq!(actual.map(|set| set.name()), expected);
 }

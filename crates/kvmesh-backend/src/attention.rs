@@ -4,8 +4,6 @@
 //! probabilities per 64 positions, and segments are merged in ascending order. A masked position
 //! contributes exactly 0. So neither later tokens nor the division into tasks change a result.
 
-mod amx;
-
 use std::f32::consts::LOG2_E;
 use std::ops::{Add, Range};
 
@@ -21,9 +19,7 @@ use crate::products::get_part;
 use crate::quantize::{Input, quantize_groups, quantize_probabilities};
 use crate::rope::Rotations;
 use crate::rows::quantize_row;
-use crate::simd::{
-    AMX_TOKENS, Encoding, InputBlock, LANE_COUNT, Lanes, Line, MAX_TILE_TOKENS, Simd, Vector,
-};
+use crate::simd::{Encoding, LANE_COUNT, Lanes, Line, MAX_TILE_TOKENS, Simd, Vector};
 
 const SEGMENT_SLICES: usize = 16;
 /// The slices whose probabilities share a scale.
@@ -32,8 +28,6 @@ const GROUP_SLICES: usize = 4;
 const MASKED_SCORE: f32 = -1e35;
 /// Smaller batches have a task per segment, unless the threads can share the heads evenly.
 const MIN_UNSPLIT_TOKENS: usize = 48;
-/// Fewer queries do not repay the matrix unit's copy of the values.
-const MIN_AMX_QUERIES: usize = 12;
 
 pub type QueryGroup = Input<4>;
 
@@ -309,14 +303,7 @@ impl Attention<'_> {
                 .take(heads_per_key);
             heads.map(move |groups| (groups, self.get_first_visible(position)..position + 1))
         }));
-        let mut registers = None;
-        let registers = (simd.get_amx().filter(|_| query_count >= MIN_AMX_QUERIES))
-            // SAFETY: a thread runs one task at a time.
-            .map(|amx| unsafe { amx.configure_registers(&mut registers, GROUP_SLICES) });
-        let pass_count = query_count.div_ceil(registers.map_or(S::TILE_TOKENS, |_| AMX_TOKENS));
-        if registers.is_some() {
-            vectorize!(simd, amx::fill_query_blocks(&queries, pass_count, scratch));
-        }
+        let pass_count = query_count.div_ceil(S::TILE_TOKENS);
         for segment in task.segments.clone() {
             let (slices, mut heads) = (
                 self.get_slices(task, segment),
@@ -338,21 +325,12 @@ impl Attention<'_> {
             }
             for pass in 0..pass_count {
                 let part = get_part(query_count, pass_count, pass);
-                let segment_part = Segment {
+                Segment {
                     heads: &heads[..slices.len()],
                     first_position: slices.start * SLICE_TOKENS,
                     upcoming_heads: &upcoming_heads[get_part(SEGMENT_SLICES, pass_count, pass)],
-                };
-                match registers {
-                    Some(registers) => segment_part.attend_with_amx(
-                        simd,
-                        registers,
-                        &queries[part.clone()],
-                        pass,
-                        scratch,
-                    ),
-                    None => segment_part.attend(simd, &queries[part.clone()], scratch),
                 }
+                .attend(simd, &queries[part.clone()], scratch);
                 let targets = task.partials[part.start * vector_count..part.end * vector_count]
                     .chunks_mut(vector_count);
                 vectorize!(simd, {
@@ -374,13 +352,9 @@ type Query<'a> = (&'a [QueryGroup], Range<usize>);
 
 #[repr(C, align(64))]
 struct Scratch {
-    scores: [[Lanes; SEGMENT_SLICES]; AMX_TOKENS],
-    partials: [[Lanes; MAX_HEAD_SIZE / LANE_COUNT + 2]; AMX_TOKENS],
-    probabilities: [[Input<GROUP_SLICES>; SEGMENT_SLICES / GROUP_SLICES]; AMX_TOKENS],
-    /// For the matrix unit, which reads rows at equal distances: the task's queries, by pass and group.
-    query_blocks: Vec<InputBlock<4>>,
-    /// Likewise the segment's values, by panel, slice and quad.
-    value_quads: Vec<Line>,
+    scores: [[Lanes; SEGMENT_SLICES]; MAX_TILE_TOKENS],
+    partials: [[Lanes; MAX_HEAD_SIZE / LANE_COUNT + 2]; MAX_TILE_TOKENS],
+    probabilities: [[Input<GROUP_SLICES>; SEGMENT_SLICES / GROUP_SLICES]; MAX_TILE_TOKENS],
 }
 
 impl Scratch {
@@ -389,8 +363,6 @@ impl Scratch {
             scores: [[[0.0; _]; _]; _],
             partials: [[[0.0; _]; _]; _],
             probabilities: [[Input::ZERO; _]; _],
-            query_blocks: Vec::new(),
-            value_quads: Vec::new(),
         }
     }
 }
@@ -476,7 +448,7 @@ impl Segment<'_> {
     /// Quantizes each unnormalized probability times its value's scale.
     #[inline(always)]
     fn compute_softmax<S: Simd>(&self, simd: S, queries: &[Query], scratch: &mut Scratch) {
-        let mut maxima = [simd.splat(MASKED_SCORE); AMX_TOKENS];
+        let mut maxima = [simd.splat(MASKED_SCORE); MAX_TILE_TOKENS];
         for (((_, visible), scores), max) in
             queries.iter().zip(&mut scratch.scores).zip(&mut maxima)
         {
