@@ -20,7 +20,11 @@ const RULE_COUNT: usize = 60;
 const CATALOG_DELAY: Duration = Duration::from_secs(30);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-pub async fn run_demo(options: MeshOptions) -> Result<ExitCode> {
+pub async fn run_demo(mut options: MeshOptions) -> Result<ExitCode> {
+    // A PC computes state faster than the link carries it, and would fetch little or nothing.
+    if let Some(rate) = options.limit_model_to_reference_rate() {
+        println!("The model is limited to the {rate:.0} tokens/s of a small box.");
+    }
     StopSignals::new()?
         .fail_on_signal(compare_sources(&options))
         .await
@@ -42,13 +46,16 @@ async fn compare_sources(options: &MeshOptions) -> Result<ExitCode> {
     let request = create_request();
 
     println!("\n1. Box 0 has never seen the instructions, and computes their state.");
+    let start_time = Instant::now();
     let computed = send_and_print(&cluster, 0, &request).await?;
+    // The verifier takes as long as box 0 did.
+    let delay = CATALOG_DELAY.max(start_time.elapsed().mul_f64(1.25));
     println!(
         "\nWaiting {} s. Fetched state needs the signatures of two boxes that each computed it,\n\
          so box 1 gets the text and computes it too, as the verifier.",
-        CATALOG_DELAY.as_secs()
+        delay.as_secs()
     );
-    sleep(CATALOG_DELAY).await;
+    sleep(delay).await;
     println!(
         "\n2. Box 2 joins. It is asked before it has computed a copy while idle, so it fetches state."
     );

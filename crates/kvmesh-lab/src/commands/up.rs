@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use kvmesh_engine::stand_in::CALIBRATED_PREFILL_TOKENS_PER_S;
 use serde_json::json;
 
 use super::signals::StopSignals;
@@ -46,7 +47,7 @@ pub struct MeshOptions {
     /// The rate of every link
     #[arg(long, value_name = "RATE", default_value_t = 8.0, value_parser = parse_positive_number)]
     pub(super) link_mbps: f64,
-    /// The prefill rate of the stand-in, or an upper limit for a model [default: 43 for the stand-in]
+    /// The prefill rate of the stand-in, or an upper limit for a model [default: 43 for the stand-in and in the demo]
     #[arg(long, value_name = "RATE", value_parser = parse_positive_number)]
     prefill_tokens_per_s: Option<f64>,
     /// Compute at full speed
@@ -55,6 +56,17 @@ pub struct MeshOptions {
     /// Each node's cache budget
     #[arg(long, value_name = "MB", default_value_t = 1000.0, value_parser = parse_positive_number)]
     flash_mb: f64,
+}
+
+impl MeshOptions {
+    /// Returns the limit, unless an option has already selected a rate.
+    pub(super) fn limit_model_to_reference_rate(&mut self) -> Option<f64> {
+        if self.model.is_none() || self.no_compute_delay || self.prefill_tokens_per_s.is_some() {
+            return None;
+        }
+        self.prefill_tokens_per_s = Some(CALIBRATED_PREFILL_TOKENS_PER_S);
+        self.prefill_tokens_per_s
+    }
 }
 
 fn parse_positive_number(text: &str) -> Result<f64> {
