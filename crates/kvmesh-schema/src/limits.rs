@@ -22,6 +22,8 @@ pub fn limit_memory() -> io::Result<()> {
         data_pages * rustix::param::page_size() as u64 + MAX_HEAP_BYTES,
     )?;
     set_soft_limit(Resource::Stack, MAX_STACK_BYTES)?;
+    // If a small box runs out of memory, the kernel ends this process instead of the box.
+    let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
     // A core dump would contain private text. A limit of 0 does not apply to a piped dump.
     rustix::process::set_dumpable_behavior(rustix::process::DumpableBehavior::NotDumpable)?;
     Ok(())

@@ -43,6 +43,15 @@ fn each_limit_ends_only_the_schema_process() {
 }
 
 #[test]
+fn kernel_ends_the_schema_process_first_without_memory() {
+    let mut process = SchemaProcess::default();
+    compile_schema(&mut process, json!({"type": "object"})).unwrap();
+    let child_id = std::fs::read_to_string("/proc/thread-self/children").unwrap();
+    let score = std::fs::read_to_string(format!("/proc/{}/oom_score_adj", child_id.trim()));
+    assert_eq!(score.unwrap().trim(), "1000");
+}
+
+#[test]
 fn validation_has_a_time_limit() {
     // The lookahead scans the rest of the string at each character.
     let schema = json!({"items": {"pattern": "^(?:(?=[ac]*b)[ad])*b$"}});
