@@ -147,6 +147,7 @@ def run_mesh(
     *options: str,
     policy: str = "no-replication",
     model_path: Path | None = MODEL_PATH,
+    timeout_s: float = TIMEOUT_S,
 ) -> Iterator[list[Node]]:
     """Run nodes with model_path, or else the stand-in. By default, only a verifier computes a copy."""
     command = [str(binary_directory / "kvmesh-lab"), "up", "--output-directory", str(output_directory)]
@@ -155,7 +156,7 @@ def run_mesh(
     cluster_path = output_directory / "cluster.json"
     with ExitStack() as exit_stack:
         lab = exit_stack.enter_context(run_process(command))
-        wait_until(lambda: cluster_path.exists() or lab.poll() is not None, "the mesh is ready")
+        wait_until(lambda: cluster_path.exists() or lab.poll() is not None, "the mesh is ready", timeout_s)
         yield [
             Node(node["url"], node["pid"], node["command"], Path(node["data_directory"]), exit_stack)
             for node in json.loads(cluster_path.read_text())["nodes"]

@@ -18,7 +18,7 @@ import time
 import urllib.request
 from collections import defaultdict
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, nullcontext
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -160,6 +160,7 @@ def main() -> None:
     parser.add_argument("--tokens", type=int, nargs="*", default=[1200, 4000], help="the system messages' lengths")
     parser.add_argument("--tools", action="store_true", help="also time complete tool calls")
     parser.add_argument("--ollama", action="store_true", help="ask the box through the Ollama API")
+    parser.add_argument("--one-box", action="store_true", help="keep the box, which then preloads earlier texts")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3], help="one round each")
     parser.add_argument("--peer-setting", type=int, choices=range(len(PEER_SETTINGS)), help="run only this peer")
     arguments = parser.parse_args()
@@ -167,11 +168,12 @@ def main() -> None:
     samples: Samples = defaultdict(list)
     with ExitStack() as exit_stack:
         peer_urls = [exit_stack.enter_context(run_llama_server(arguments, settings)) for settings in peer_settings]
+        kept_url = exit_stack.enter_context(run_box(arguments)) if arguments.one_box else None
         for seed in arguments.seeds:
             series = [list_text_cases(seed, token_count) for token_count in arguments.tokens]
             for cases in series + ([list_tool_cases(seed)] if arguments.tools else []):
-                # Like the peers, the box has only this text. An idle box would preload a more frequent one.
-                with run_box(arguments) as box_url:
+                # Like the peers, a new box has only this text.
+                with nullcontext(kept_url) if kept_url else run_box(arguments) as box_url:
                     clients: list[Client] = [partial(send_chat, url) for url in peer_urls]
                     clients.append(partial(send_ollama_chat if arguments.ollama else send_chat, box_url))
                     time.sleep(IDLE_TIME_S)

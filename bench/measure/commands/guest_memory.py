@@ -1,6 +1,6 @@
 """Fill the buffers of a default box in a Debian virtual machine with 512 MiB, and print its memory after each stage.
 
-Needs root, debootstrap and qemu-system-x86. The CPUs are emulated, so this takes about an hour.
+Needs root, debootstrap and qemu-system-x86. The CPUs are emulated, so this takes about half an hour.
 """
 
 import argparse
@@ -28,6 +28,7 @@ PROMPT_TIMEOUT_S = 4 * 3600
 FULL_CONTEXT_TOKENS = 3896
 # New blocks reach the neighbors' catalogs within this time.
 CATALOG_DELAY_S = 30
+PREEMPTION_DELAY_S = 30
 
 
 def write_config(directory: Path, data_directory: Path, address: str, model_path: Path, extra: str) -> Path:
@@ -62,26 +63,25 @@ def measure_stages(guest: Guest, publish_texts: Callable[[], None], executor: Th
     ]
     json_request = create_request("Reply in JSON.", "Hello.") | {"response_format": {"type": "json_object"}}
     send_chat(GUEST_URL, json_request, timeout_s=PROMPT_TIMEOUT_S)
-    # Together, they exceed the memory tier.
-    for index in range(6):
-        send_text(GUEST_URL, f"conversation{index}", 210)
-    print_stage("a grammar and conversations")
+    print_stage("a grammar")
 
     wait(futures)
     time.sleep(CATALOG_DELAY_S)
+    # Their blocks also fill the memory tier.
     answers = executor.map(lambda name: send_text(GUEST_URL, name, FULL_CONTEXT_TOKENS, True), names)
     print_stage("concurrent fetches", fetched_tokens=[each.usage_chunk["kvmesh"]["fetched_tokens"] for each in answers])
 
     publish_texts()
     print_stage("published texts")
-    request = create_request(create_text(names[0], FULL_CONTEXT_TOKENS), create_text("question", 150))
+    request = create_request(create_text(names[0], FULL_CONTEXT_TOKENS), create_text("question", 60))
     future = executor.submit(send_chat, GUEST_URL, request | {"max_tokens": 4}, True, PROMPT_TIMEOUT_S)
-    statuses: set[int] = set()
-    while not wait([future], timeout=60).done:
-        send_text(GUEST_URL, "command", 2)
-        statuses |= send_request_bursts(GUEST_URL)
-    future.result()
-    print_stage("a full context, preempted, during bursts of large requests", statuses=sorted(statuses))
+    # An interruption discards a batch, which takes a minute here, so a periodic one would prevent all progress.
+    time.sleep(PREEMPTION_DELAY_S)
+    send_text(GUEST_URL, "command", 2)
+    print_stage("a preemption", was_preempted=not future.done())
+    print_stage("bursts during a prompt", statuses=sorted(send_request_bursts(GUEST_URL)))
+    print_stage("a full context", prompt_tokens=future.result().usage_chunk["usage"]["prompt_tokens"])
+    print_stage("bursts with a full context", statuses=sorted(send_request_bursts(GUEST_URL)))
 
 
 def main() -> None:

@@ -3,10 +3,7 @@
 import argparse
 import json
 import math
-import os
 import re
-import shutil
-import subprocess
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -19,9 +16,7 @@ from bench.harness.lab_mesh import (
     Node,
     read_peak_rss_mb,
     run_mesh,
-    run_process,
     send_chat,
-    wait_for_endpoint,
 )
 from bench.harness.memory import create_memory_size_wrapper, read_child_heap_mb, send_request_bursts
 from bench.harness.real_model import create_request
@@ -38,12 +33,6 @@ CATALOG_DELAY_S = 30
 COMMANDS_PER_PREFILL = 8
 PROMPT_TIMEOUT_S = 1800
 FETCH_COUNT = 3
-# Boxes retain this many revisions of each published template.
-REVISION_COUNT = 9
-REVISION_TOKENS = 3800
-PUBLISHER_ADDRESS = f"127.80.0.1:{20000 + os.getpid() % 10000}"
-# Above the segments that the nodes have written.
-FIRST_SEGMENT_INDEX = 1000
 
 
 def configure_node(node: Node, state_format: str, **settings: int) -> None:
@@ -52,34 +41,6 @@ def configure_node(node: Node, state_format: str, **settings: int) -> None:
     for key, value in settings.items():
         path.write_text(re.sub(rf"(?m)^{key} = \d+", f"{key} = {value}", path.read_text()))
     node.restart()
-
-
-def add_revisions(nodes: list[Node], output_directory: Path, total_bytes: int) -> None:
-    """Publish texts on a separate box, and copy its records. A mesh would pace them for an hour."""
-    directory = output_directory / "publisher"
-    directory.mkdir()
-    (directory / "kvmesh.toml").write_text('data_directory = "data"\n[lab.stand_in]\n')
-    environment = {"KVMESH_CONFIG": "kvmesh.toml", "KVMESH_OPERATOR_KEY": "operator.key"}
-    shutil.copy(json.loads((output_directory / "cluster.json").read_text())["operator_key"], directory)
-    binary = nodes[0].command[0]
-
-    def run_command(*arguments: str) -> None:
-        subprocess.run([binary, *arguments], cwd=directory, env=environment, check=True, capture_output=True)
-
-    run_command("invite", "invitation", "--join-address", PUBLISHER_ADDRESS)
-    run_command("join", "invitation", "--label=publisher")
-    command = [binary, "serve", "--http-address=127.0.0.1:0", "--mesh-address", PUBLISHER_ADDRESS, "--log-level=error"]
-    text = " ".join(WordSource(DEFAULT_MODEL_PATH).select_words("revision", REVISION_TOKENS))
-    with run_process(command, cwd=directory, env=environment) as process:
-        wait_for_endpoint(process, directory / "data")
-        for index in range(total_bytes // len(text)):
-            (directory / "text.txt").write_text(f"{index} {text}")
-            run_command(
-                "template", "publish", "text.txt", f"--name=text{index // REVISION_COUNT}", "--yes", "--accept-members"
-            )
-    for index, path in enumerate(sorted((directory / "data/records").glob("[0-9]*")), FIRST_SEGMENT_INDEX):
-        for node in nodes:
-            shutil.copy(path, node.data_directory / f"records/{index:010}")
 
 
 def measure_stages(holders: list[Node], node: Node, context_tokens: int, executor: ThreadPoolExecutor) -> None:
@@ -132,8 +93,6 @@ def main() -> None:
     parser.add_argument("--context-tokens", type=int, default=4096)
     parser.add_argument("--thread-count", type=int, default=4, help="of the measured box; the three others use half")
     parser.add_argument("--state-format", default="coded", choices=["coded", "f16"])
-    parser.add_argument("--record-mb", type=int, default=0, help="published texts, with their earlier revisions")
-    parser.add_argument("--cgroup", type=Path, help="the directory of a cgroup with a memory limit for the box")
     parser.add_argument("--memory-mb", type=int, help="the memory that the box is told it has; needs root")
     parser.add_argument("--binary-directory", type=Path, default=BINARY_DIRECTORY)
     arguments = parser.parse_args()
@@ -151,11 +110,8 @@ def main() -> None:
     ):
         context_tokens, thread_count = arguments.context_tokens, arguments.thread_count
         settings = {"state_format": arguments.state_format}
-        add_revisions([*holders, node], Path(directory), arguments.record_mb * 1_000_000)
         for holder in holders:
             configure_node(holder, **settings, thread_count=max(1, thread_count // 2))
-        if arguments.cgroup:
-            node.command = ["sh", "-c", 'echo $$ >"$0/cgroup.procs" && exec "$@"', str(arguments.cgroup), *node.command]
         if arguments.memory_mb:
             node.command = [*create_memory_size_wrapper(arguments.memory_mb), *node.command]
         configure_node(node, **settings, thread_count=thread_count, budget_bytes=CACHE_BUDGET_BYTES)
