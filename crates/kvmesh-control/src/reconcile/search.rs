@@ -316,7 +316,7 @@ impl Search {
         {
             self.waiting_round_count += u32::from(!input.channel.is_congested);
             1
-        } else if follows_local_period && is_silent && members.len() >= LARGE_MESH_MEMBER_COUNT {
+        } else if follows_local_period && is_silent {
             members.len()
         } else if input.channel.is_congested {
             self.window_size
