@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_control::backoff::Backoff;
-use kvmesh_control::links::LARGE_MESH_MEMBER_COUNT;
 use kvmesh_control::protocol::{Request, decode_message, encode_message};
 use kvmesh_core::identity::NodeId;
 use kvmesh_records::SetKind;
@@ -126,11 +125,6 @@ impl RecordReplica {
                 )
                 .await
         } else if policy.is_immediate {
-            transport.acquire_permit(None, Priority::Immediate).await
-        } else if matches!(request, Request::Get { .. })
-            && self.get_members().len() < LARGE_MESH_MEMBER_COUNT
-        {
-            // Its round trips pace a download. Gaps would leave three quarters of a slow link unused.
             transport.acquire_permit(None, Priority::Immediate).await
         } else if is_distant_sample && transport.was_recently_congested() {
             // Peer sampling takes congested relays for a partition, and would add to their queues.
