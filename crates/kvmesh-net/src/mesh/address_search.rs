@@ -20,7 +20,6 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::calls::RetryPolicy;
 use super::comparison::Comparer;
-use super::join::MAX_SMALL_MESH_MEMBER_COUNT;
 use super::replica::RecordReplica;
 
 /// Outlasts the path discoveries of 1,000 boxes.
@@ -51,10 +50,8 @@ impl AddressSearch {
         let state = self.replica.lock_state();
         let (peers, neighbors) = (&state.link_table.peers, state.link_table.nearby_peers());
         let was_heard = |id| peers.get_status(id).was_heard_within(MIN_NEIGHBOR_SILENCE);
-        // In a small mesh, all members are neighbors, which this box pings anyway.
         let is_needed = state.reconciler.contact().is_isolated()
             && state.reconciler.contact().contact_time().elapsed() >= MIN_ISOLATION
-            && state.records.members().len() > MAX_SMALL_MESH_MEMBER_COUNT
             && !neighbors.iter().any(was_heard);
         is_needed.then(|| neighbors.to_vec())
     }
