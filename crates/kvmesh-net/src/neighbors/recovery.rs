@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_control::links::LARGE_MESH_MEMBER_COUNT;
 use kvmesh_control::peers::PeerChange;
 use kvmesh_control::reconcile::select_direct_peers;
 use kvmesh_control::retry_factor::SharedLoss;
@@ -101,9 +100,7 @@ impl NeighborService {
     /// The loss of other paths does not count, because a neighbor that boots late looks like it.
     fn batches_pings(&self, peer: &NodeId) -> bool {
         let (status, prior_factor) = (self.get_status(peer), self.get_prior_factor(peer));
-        self.mesh.get_members().len() >= LARGE_MESH_MEMBER_COUNT
-            && SharedLoss::default().compute_retry_factor(status, prior_factor)
-                < MAX_BATCHED_RETRY_FACTOR
+        SharedLoss::default().compute_retry_factor(status, prior_factor) < MAX_BATCHED_RETRY_FACTOR
     }
 
     /// A ping shows that this box was unreachable. Silent neighbors may think so too, and two lost
