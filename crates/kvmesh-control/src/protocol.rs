@@ -182,22 +182,6 @@ pub struct Submission {
     pub records: Bytes,
 }
 
-/// Groups `items`, each with its size in bytes, so that a group fits one datagram. Keeps the order.
-pub fn group_into_chunks<T>(items: impl IntoIterator<Item = (T, usize)>) -> Vec<Vec<T>> {
-    let (mut groups, mut free_bytes) = (Vec::<Vec<T>>::new(), 0);
-    for (item, size_bytes) in items {
-        match groups.last_mut() {
-            Some(group) if size_bytes <= free_bytes => group.push(item),
-            _ => {
-                groups.push(vec![item]);
-                free_bytes = MAX_CHUNK_BYTES;
-            }
-        }
-        free_bytes = free_bytes.saturating_sub(size_bytes);
-    }
-    groups
-}
-
 pub fn encode_message(message: &impl Serialize) -> Vec<u8> {
     encode_versioned(PROTOCOL_VERSION, message)
 }

@@ -101,10 +101,6 @@ impl Neighbors {
         self.0.list_neighbors()
     }
 
-    pub fn count_neighbors(&self) -> usize {
-        self.0.state.lock().saved.table.neighbors.len()
-    }
-
     /// The estimate for any peer that this box has measured.
     pub fn get_path(&self, peer: &NodeId) -> Option<PathEstimate> {
         self.0.state.lock().estimate_path(peer)
