@@ -105,15 +105,26 @@ impl Log {
         }
         // A box learns of a power cut from its first handshakes, which may follow this call.
         let is_paced = || policy == CallPolicy::READ && transport.follows_power_cut();
+        let is_distant_read =
+            policy == CallPolicy::READ && !is_nearby(&self.directory().list_nearby_peers(), &peer);
+        let pacer = is_distant_read.then_some(&self.inner.merges.read_pacer);
         let wait_for_permit = async || {
-            if is_paced() && !is_nearby(&self.directory().list_nearby_peers(), &peer) {
-                (self.inner.merges.read_pacer.wait_for_permit(transport)).await;
+            if let Some(pacer) = pacer {
+                pacer.wait_for_permit(transport).await;
             }
+        };
+        let run_attempt = async || {
+            let start_time = Instant::now();
+            let result = (transport.call(peer, Service::Log, &payload, 1, RESPONSE_TIMEOUT)).await;
+            if let (Ok(_), Some(pacer)) = (&result, pacer) {
+                pacer.record_response(start_time.elapsed());
+            }
+            result
         };
         wait_for_permit().await;
         let mut attempts = FuturesUnordered::new();
         for attempt_number in 1..=policy.attempt_count {
-            attempts.push(transport.call(peer, Service::Log, &payload, 1, RESPONSE_TIMEOUT));
+            attempts.push(run_attempt());
             let wait_for_retry = async {
                 // The responses of other members show the delay only during this wait.
                 let start_time = Instant::now();

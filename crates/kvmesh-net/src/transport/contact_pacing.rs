@@ -64,6 +64,15 @@ impl Transport {
         pacer.is_pacing() && pacer.are_direct_peers_booting() == Some(true)
     }
 
+    /// Like [`Self::follows_power_cut`], but also true until a direct peer's handshake tells.
+    pub fn may_follow_power_cut(&self) -> bool {
+        self.load_direct_peers();
+        let pacer = self.lock_contact_pacer();
+        pacer.is_pacing()
+            && !pacer.direct_peers.is_empty()
+            && pacer.are_direct_peers_booting() != Some(false)
+    }
+
     /// For a box that many others will contact after a power cut. Under 802.11s, a packet to a
     /// member that is off floods the mesh, which teaches all running radios the path to this box.
     /// Each of them would otherwise need a flood of its own, and a second of its radio's time.
