@@ -20,7 +20,6 @@ CASE_DIRECTORY = Path(__file__).parent / "known_issues"
 RUST_TESTS = {
     "P6": "known_issue_full_default_cache_on_a_slow_card_is_advertised_within_60_s_of_a_power_cut",
     "P102": "known_issue_transfer_fills_a_fast_link_that_reorders_packets",
-    "P115": "known_issue_requests_to_all_boxes_of_a_building_after_a_power_cut_get_the_new_text",
     "P53": "known_issue_first_delta_leaves_a_box_that_begins_to_lose_90_percent_in_a_large_mesh",
 }
 CASES = {

@@ -247,8 +247,7 @@ fn measure_outage(outage: Outage) -> (usize, Duration) {
 
 #[test]
 #[ignore = "takes minutes"]
-#[should_panic(expected = "max_wait is")]
-fn known_issue_requests_to_all_boxes_of_a_building_after_a_power_cut_get_the_new_text() {
+fn requests_to_all_boxes_of_a_building_after_a_power_cut_get_the_new_text() {
     let (stale_count, max_wait) = measure_outage(Outage {
         seed: 1,
         running_count: 0,
