@@ -1,6 +1,6 @@
 # P115: 600 simultaneous quorum reads fill the channel
 
-**Partly fixed.** It came with the [quorum read](../quorum-reads.md). The template check passed this test within its limit of 30 s.
+It came with the [quorum read](../quorum-reads.md). The template check passed this test within its limit of 30 s.
 
 **How it shows.** 600 simulated boxes start in one instant, most of them without the last edit, and each gets a request at once. No request gets a replaced text, but the median waits 60 s.
 With 1.25 requests a second and starts over 30 s, the median does not wait.
@@ -41,4 +41,26 @@ While the relays are congested after a power cut, a box also has a budget for it
 
 None meets the test's 30 s, and a small burst would slow every read. On `staggered_power_cut` under `hwmp`, TTFT p50 / p90 went from 0.47 / 5.8 s to 0.32 / 6.5 s, in one run each with other changes between them.
 
-**Test.** `known_issue_requests_to_all_boxes_of_a_building_after_a_power_cut_get_the_new_text`.
+## Fix
+
+A log of every message showed 17,300 distant requests in the first 5 s, and 31,100 in all. With the paths' loss, about 7,800 are needed. The budget had not applied to the first 15 requests of a box,
+because it learns of a power cut only from its neighbors' handshakes. The relays dropped most of those, and measured their delay too late.
+
+The budget now applies from the start, with a burst of 4 and 1.3 requests a second. It is lifted while the last distant response took at most 100 ms, or once a direct peer turns out to have been running.
+So an idle channel delays a read by one round trip. Seed 1, one run each:
+
+| Burst; requests per second | Wait: median / max (s) | Packets |
+| --- | --- | --- |
+| Before | 26.1 / 45.1 | 116,000 |
+| 8; 0.5, never lifted, with both variants below | 25.1 / 44.4 | 81,000 |
+| 8; 1, the same | 16.2 / 27.0 | 89,000 |
+| 3; 1.2, the same | 13.6 / 24.4 | 79,000 |
+| 4; 1 | 17.2 / 30.0 | 86,000 |
+| **4; 1.3** | 15.9 / 27.9 | 90,000 |
+| Variant: 4; 1.3, and retries 4 to 8 s apart | 16.1 / 25.6 | 90,000 |
+| Both variants: 4; 1, those retries, and no credential in the first two handshakes | 15.1 / 26.0 | 81,000 |
+
+Seeds 2 and 3, which were not tuned on, took 16.7 / 26.4 and 18.9 / 28.7 s. With starts over 30 s and 120 boxes off, the wait is 5.8 / 27.0 s, against 6.9 / 30.6 s with a burst of 15 that only congestion enforces.
+Neither variant was kept: slower retries find a member that boots later only later, and a member that does not list the box would ignore two attempts.
+
+**Test.** `requests_to_all_boxes_of_a_building_after_a_power_cut_get_the_new_text`, which is ignored because it takes minutes.
