@@ -1,16 +1,21 @@
 //! Blocks that are not on flash: conversation tails, trending templates and staged copies.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::{Arc, Weak};
 
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash, Scope};
 use kvmesh_engine::ModelInfo;
+
+/// While it exists, the memory tier evicts the blocks with these keys last.
+pub type Retention = Arc<BTreeSet<BlockKey>>;
 
 pub struct MemoryTier {
     /// Oldest first.
     blocks: VecDeque<VerifiedBlock>,
     /// The blocks that wait to be saved as a group, and are not evicted.
     staged_keys: BTreeSet<BlockKey>,
+    retentions: Vec<Weak<BTreeSet<BlockKey>>>,
     padding_bytes_per_token: usize,
     capacity_bytes: usize,
 }
@@ -20,6 +25,7 @@ impl MemoryTier {
         Self {
             blocks: VecDeque::new(),
             staged_keys: BTreeSet::new(),
+            retentions: Vec::new(),
             padding_bytes_per_token: model_info.padding_bytes_per_token,
             capacity_bytes: model_info.max_unsaved_bytes,
         }
@@ -68,11 +74,24 @@ impl MemoryTier {
         }
     }
 
-    /// The newest private blocks, which no other block evicts.
+    /// Covers blocks that are inserted later, too.
+    pub fn retain_blocks(&mut self, ids: &[BlockId]) -> Retention {
+        let retention = Arc::new(ids.iter().map(|id| id.key).collect());
+        self.retentions.retain(|other| other.strong_count() > 0);
+        self.retentions.push(Arc::downgrade(&retention));
+        retention
+    }
+
+    /// The retained blocks and then the newest private ones, which no other block evicts.
     fn list_protected_keys(&self) -> BTreeSet<BlockKey> {
+        let retentions: Vec<_> = self.retentions.iter().filter_map(Weak::upgrade).collect();
+        let is_retained =
+            |block: &&VerifiedBlock| (retentions.iter()).any(|keys| keys.contains(&block.id().key));
+        let private_blocks = (self.blocks.iter().rev())
+            .filter(|block| block.id().scope == Scope::Private && !is_retained(block));
         let mut total_bytes = 0;
-        (self.blocks.iter().rev())
-            .filter(|block| block.id().scope == Scope::Private)
+        (self.blocks.iter().rev().filter(is_retained))
+            .chain(private_blocks)
             .take_while(|block| {
                 total_bytes += count_payload_bytes([*block], self.padding_bytes_per_token);
                 total_bytes <= self.capacity_bytes

@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::cache::decoded::{DecodedBlock, DecodedTier, UNUSED_TOKENS_PER_DECODED_TOKEN};
+use crate::cache::memory::Retention;
 use crate::cache::{BlockCache, WriteRequest};
 use crate::environment::Environment;
 use crate::trust::Trust;
@@ -97,6 +98,8 @@ pub struct SuspendedSequence {
     /// Of the whole sequence, because the snapshot's state was computed from the prefix.
     pub provenance: Provenance,
     fetched_headers: Vec<Arc<AcceptedHeader>>,
+    /// Of the blocks of a prefill that precede the snapshot.
+    _retention: Option<Retention>,
 }
 
 impl SuspendedSequence {
@@ -185,11 +188,16 @@ impl EngineSequence {
             .saturating_sub(max_tokens)
             .next_multiple_of(unit);
         // The memory tier keeps what the snapshot must omit, which would else be computed again.
+        let mut retention = None;
         if min_start > 0 {
             let mut ids = layout.list_blocks();
             ids.retain(|id| id.token_range().start < min_start);
+            // Staged copies and conversations would otherwise displace them (P280).
+            if answer.tokens.is_empty() {
+                retention = Some(self.cache.lock_memory_tier().retain_blocks(&ids));
+            }
             let blocks = self.cache_selected_blocks(ids).await?;
-            // The other prompt's blocks would displace a prefill that nearly fills the tier.
+            // Further suspended prefills need the other half.
             let max_bytes = self.cache.lock_memory_tier().capacity_bytes() / 2;
             if answer.tokens.is_empty() && self.cache.count_payload_bytes(&blocks) > max_bytes {
                 let ids = blocks.iter().map(|block| *block.id()).collect();
@@ -226,6 +234,7 @@ impl EngineSequence {
             tokens: self.tokens.clone(),
             answer,
             conversation: conversation.map(Arc::new),
+            _retention: retention,
         })
     }
 

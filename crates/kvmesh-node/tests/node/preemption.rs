@@ -641,3 +641,30 @@ fn suspended_prefill_that_fills_the_memory_tier_loses_no_block_to_its_preemptor(
         assert!(long.ttft_s < 56.5, "{long:?}");
     });
 }
+
+#[test]
+fn suspended_prefill_loses_no_block_to_the_earlier_contents_of_the_memory_tier() {
+    run_simulation(async {
+        let mut settings = Settings {
+            policy: Policy {
+                preempts: true,
+                ..Policy::LOCAL_ONLY
+            },
+            // Flash admits no full block, so the conversation stays in the tier.
+            cache_budget_bytes: 100_000,
+            ..Settings::default()
+        };
+        // The tier holds 2,048 tokens.
+        settings.engine.profile.max_unsaved_bytes = 8 << 20;
+        settings.engine.profile.max_snapshot_tokens = 272;
+        let mesh = TestMesh::start(1, settings).await;
+        let conversation = create_request(&create_text("conversation", 1800), 0);
+        mesh.ask(0, conversation).await;
+        let long = create_marked_request(&create_text("long", 1500));
+        let short = create_request("short", 0);
+        let (long, short) = futures::join!(mesh.ask(0, long), ask_after(&mesh, 0, 28.0, short));
+        assert!(short.ttft_s < 1.5, "{short:?}");
+        // Computing takes 35.5 s, and the other answer about 1 s. A lost block would add 6 s.
+        assert!(long.ttft_s < 38.0, "{long:?}");
+    });
+}
