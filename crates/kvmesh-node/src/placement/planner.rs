@@ -531,6 +531,9 @@ impl Planner {
     fn review_templates(&mut self, templates: Vec<Arc<Advertisement>>) {
         let replicator = &self.replicator;
         let mode = replicator.saver.get_copy_mode();
+        // With a delay per template, each box would begin with a random one of a batch, and every
+        // relay would pull all of their texts at once (P7).
+        let mut common_delay = None;
         for (template, copy) in templates.iter().zip(self.evaluate_copies(&templates)) {
             let previous = self.candidates.remove(&template.version);
             let Some(PlannedCopy {
@@ -549,10 +552,13 @@ impl Planner {
                     .map_or(0, |count| *count);
                 let start_time =
                     Instant::now() + MIN_REVIEW_INTERVAL * (4_u32.pow(attempt_count.min(7)) - 1);
-                if is_elected {
-                    start_time
-                } else {
-                    start_time + replicator.draw_copy_delay(template, token_count)
+                let draw_delay = || replicator.draw_copy_delay(template, token_count);
+                match mode {
+                    CopyMode::Divided if is_elected => start_time,
+                    CopyMode::Divided => start_time + draw_delay(),
+                    CopyMode::Complete | CopyMode::CatchingUp => {
+                        start_time + *common_delay.get_or_insert_with(draw_delay)
+                    }
                 }
             };
             // Neighbors that divide the copies should start at different ends of their common list.
