@@ -34,6 +34,8 @@ pub struct AdvertisementIndex {
     /// If several boxes advertise a template, as during a partition, the latest of its rendezvous
     /// boxes counts.
     by_template: BTreeMap<TemplateVersion, ((NodeId, u16), Arc<Advertisement>)>,
+    /// The slots whose advertisements came with a trending text.
+    trending_slots: BTreeSet<(NodeId, u16)>,
     /// Each block of `by_template`, in that order. A scan of it follows no pointers.
     blocks: Vec<(KeyHash, Arc<Advertisement>)>,
     /// The sum over `by_template`, with each signer limited to [`MAX_USE_COUNT`].
@@ -49,6 +51,11 @@ impl AdvertisementIndex {
         self.by_template
             .get(version)
             .map(|((signer, _), advertisement)| (*signer, advertisement.clone()))
+    }
+
+    /// Whether the current advertisement has brought its text to every box.
+    pub fn is_trending(&self, version: &TemplateVersion) -> bool {
+        (self.by_template.get(version)).is_some_and(|(slot, _)| self.trending_slots.contains(slot))
     }
 
     /// Any version of the template `id`. The versions of two boxes differ while an edit spreads.
@@ -143,6 +150,7 @@ impl AdvertisementIndex {
             usize::from(template.is_marked())
                 * (template.token_count - template.published_token_count) as usize
         };
+        self.trending_slots.remove(&slot);
         let mut replaced = Vec::new();
         if let Some(old_id) = self.by_slot.remove(&slot)
             && (self.by_template.get(&old_id)).is_some_and(|(owner, _)| *owner == slot)
@@ -324,9 +332,11 @@ impl Advertisements {
             advertisement.use_count = advertisement.use_count.min(MAX_USE_COUNT);
             (advertisement.version, advertisement.trending_text.take())
         });
-        self.index
-            .lock()
-            .set_slot((record.signer, record.slot), advertisement);
+        let (mut index, slot) = (self.index.lock(), (record.signer, record.slot));
+        index.set_slot(slot, advertisement);
+        if matches!(result, Some((_, Some(_)))) {
+            index.trending_slots.insert(slot);
+        }
         result
     }
 

@@ -118,6 +118,10 @@ impl Advertiser {
             (Some(_), Some((_, current))) => AdvertisedState::Current(current.use_count.into()),
         };
         let now_s = self.env.get_uptime_s();
+        // In a burst, lookups time out and reach the second rendezvous box too.
+        if self.advertisements.get_index().is_trending(&version) {
+            self.table.lock().record_advertised_trend(&version.id);
+        }
         let urgency = (self.table.lock()).claim_advertisement(&version.id, state, now_s)?;
         self.table
             .lock()

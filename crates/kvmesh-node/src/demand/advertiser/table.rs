@@ -224,6 +224,13 @@ impl RendezvousTable {
         })
     }
 
+    /// Notes that another box has broadcast the text, which this one then need not do.
+    pub fn record_advertised_trend(&mut self, template_id: &TemplateId) {
+        if let Some(entry) = self.0.get_mut(template_id) {
+            entry.has_trended = true;
+        }
+    }
+
     /// Whether the mesh should hear about the template now, and how quickly.
     pub fn claim_advertisement(
         &mut self,
