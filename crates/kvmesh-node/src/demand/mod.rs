@@ -6,4 +6,5 @@ pub mod member_share;
 pub mod pacing;
 pub mod rendezvous;
 mod text_recipients;
+mod text_sources;
 pub mod texts;

@@ -27,11 +27,12 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::advertisements::Advertisements;
 use super::pacing::{MAX_SHARING_MEMBER_COUNT, Pacer};
 use super::text_recipients::TextRecipients;
+use super::text_sources::TextSources;
 use crate::background::task_set::TaskSet;
 use crate::environment::Environment;
 use crate::templates::{Template, TemplateRegistry};
@@ -122,6 +123,8 @@ pub struct TextExchange {
     pull_locks: LockMap<TemplateId>,
     #[new(default)]
     recipients: Mutex<TextRecipients>,
+    #[new(default)]
+    sources: Mutex<TextSources>,
     /// A text is requested in consecutive chunks, and often by several peers in a row.
     #[new(default)]
     last_text: Mutex<Option<(Arc<TemplateText>, Bytes)>>,
@@ -196,7 +199,9 @@ impl TextExchange {
     ) -> Option<TemplateText> {
         let (advertiser, advertisement) =
             self.advertisements.get_index().find_by_id(template_id)?;
-        let (peers, neighbor_rates) = (self.env.peers.as_ref()?, self.env.list_neighbor_rates());
+        let (peers, mut neighbor_rates) =
+            (self.env.peers.as_ref()?, self.env.list_neighbor_rates());
+        (self.sources.lock()).rank_neighbors(&mut neighbor_rates, self.env.get_uptime_s());
         let holder = {
             let summaries = peers.summaries.rank_summaries(&neighbor_rates);
             (advertisement.key_hashes.last()).and_then(|hash| summaries.find_first_holder(*hash))
@@ -230,7 +235,13 @@ impl TextExchange {
                 PullMode::Direct
             };
             let may_redirect = matches!(mode, PullMode::Redirectable(_));
-            match self.pull_text(source, template_id, mode).await {
+            let started_at = Instant::now();
+            let result = self.pull_text(source, template_id, mode).await;
+            // Any other source may first have to pull the text itself.
+            if holder.is_some_and(|(id, _)| id == source) {
+                self.record_pull(source, result.as_ref().ok(), started_at.elapsed());
+            }
+            match result {
                 Ok(text) if text.derive_id(&self.env.key_space.fingerprint) == template_id => {
                     return Some(text);
                 }
@@ -241,6 +252,15 @@ impl TextExchange {
             }
         }
         None
+    }
+
+    fn record_pull(&self, source: NodeId, text: Option<&TemplateText>, duration: Duration) {
+        let rate = text.map_or(0.0, |text| {
+            // A short text still takes the round trip of a chunk.
+            let size_bytes = text.suffix.len().max(CHUNK_BYTES) as f64;
+            (self.env).convert_to_tokens(size_bytes / duration.as_secs_f64())
+        });
+        (self.sources.lock()).record_pull(source, rate, self.env.get_uptime_s());
     }
 
     /// In a mesh without a tree, descending IDs form a forest.
