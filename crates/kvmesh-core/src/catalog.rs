@@ -150,9 +150,19 @@ impl LocalSummary {
     /// Returns the smaller of a delta and a snapshot for a neighbor that holds `held_version`, or
     /// `None` if that is the published version.
     pub fn create_update(&self, held_version: Option<SummaryVersion>) -> Option<SummaryUpdate> {
+        self.create_update_after_restart(held_version, None)
+    }
+
+    /// The same for a neighbor that may hold only `stale_version`, from its flash. It needs an update
+    /// even if that is the published version.
+    pub fn create_update_after_restart(
+        &self,
+        held_version: Option<SummaryVersion>,
+        stale_version: Option<SummaryVersion>,
+    ) -> Option<SummaryUpdate> {
         (held_version != Some(self.version)).then(|| SummaryUpdate {
             version: self.version,
-            content: held_version
+            content: (held_version.or(stale_version))
                 .and_then(|base| self.create_delta(base))
                 .unwrap_or_else(|| UpdateContent::Snapshot(self.published.clone())),
             is_partial: self.is_partial(),
@@ -246,7 +256,11 @@ impl Catalog {
                 base_sequence,
                 entries,
             } => {
-                let base = held.filter(|held| held.version.sequence >= base_sequence);
+                let base = held.or(self.stale_summaries.get(&neighbor)).filter(|base| {
+                    base.version.incarnation == update.version.incarnation
+                        && (base_sequence..=update.version.sequence)
+                            .contains(&base.version.sequence)
+                });
                 apply_delta(base.ok_or(UpdateError::Gap)?.filter.clone(), &entries)?
             }
         };
@@ -276,7 +290,10 @@ impl Catalog {
             held.version.incarnation == version.incarnation
                 && held.version.sequence < version.sequence
         };
-        if (self.summaries.get(&neighbor)).is_none_or(|held| held.is_partial)
+        // A third box must not supply the base of the current process's deltas.
+        let is_awaited =
+            |held: &HeldSummary| held.is_partial && held.version.incarnation != version.incarnation;
+        if self.summaries.get(&neighbor).is_none_or(is_awaited)
             && self.stale_summaries.get(&neighbor).is_none_or(is_earlier)
             && filter.byte_count() <= MAX_FILTER_BYTES
         {

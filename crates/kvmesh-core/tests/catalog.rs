@@ -184,3 +184,26 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn restarted_box_gets_a_delta_from_its_saved_summary() {
+    for added_count in [0, 3] {
+        let mut summary = LocalSummary::new([0; 8], 27);
+        publish_tokens(&mut summary, 0..1000);
+        let saved = summary.create_update(None).unwrap();
+        let UpdateContent::Snapshot(filter) = saved.content else {
+            panic!("expected a snapshot");
+        };
+        let mut catalog = Catalog::default();
+        catalog.insert_stale_summary(NEIGHBOR, saved.version, filter);
+        for token in 1000..1000 + added_count {
+            publish_tokens(&mut summary, token..token + 1);
+        }
+        let update = (summary.create_update_after_restart(None, Some(saved.version))).unwrap();
+        assert!(encode(&update).len() < 200, "added_count is {added_count}");
+        let filter = catalog.apply_update(NEIGHBOR, update).unwrap().clone();
+        let expected = summary.create_update(None).unwrap().content;
+        assert_eq!(UpdateContent::Snapshot(filter), expected);
+        assert!(catalog.get_stale_summary(&NEIGHBOR).is_none());
+    }
+}

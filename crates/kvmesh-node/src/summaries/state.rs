@@ -226,7 +226,8 @@ impl SyncState {
         neighbor.has_unanswered_request = true;
         self.request_count += 1;
         let update = Bytes::from(encode(
-            &self.local.create_update(neighbor.delivered_version),
+            &(self.local)
+                .create_update_after_restart(neighbor.delivered_version, neighbor.stale_version),
         ));
         let create_part = |offset: usize| {
             let end = update.len().min(offset + MAX_PART_BYTES);
@@ -268,7 +269,10 @@ impl SyncState {
         neighbor.stale_version = request.held_versions.stale();
         let mut response = Response {
             held_versions: HeldVersions::new(self.catalog.get_version(&id), stale_version),
-            update: self.local.create_update(request.held_versions.current()),
+            update: (self.local).create_update_after_restart(
+                request.held_versions.current(),
+                neighbor.stale_version,
+            ),
         };
         let is_new = request.id.is_later_than(neighbor.last_answered_id);
         if is_new {
