@@ -17,11 +17,11 @@ use parking_lot::Mutex;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::eviction::Evictor;
 use super::pinning::Pinner;
-use super::saver::{CopyMode, Saver};
+use super::saver::{CopyMode, MAX_GROUP_AGE_INTERVALS, Saver};
 use super::valuation::{CopyGain, Valuation, Valuator};
 use super::write_plan::WriteForecast;
 use crate::background::budgets::BackgroundBudgets;
@@ -34,7 +34,7 @@ use crate::demand::texts::TextExchange;
 use crate::environment::Environment;
 use crate::scheduling::jobs::{BackgroundJob, Purpose};
 use crate::scheduling::work_queue::WorkQueue;
-use crate::templates::TemplateRegistry;
+use crate::templates::{Template, TemplateRegistry};
 use crate::trust::certification::Certifier;
 
 /// A copy must be this much more valuable than the blocks that it displaces. The margin over the
@@ -242,6 +242,20 @@ impl Replicator {
         if self.activity.lock().replace(activity) != Some(activity) {
             (self.env).record_event(Event::PlannerActivityChanged { activity });
         }
+    }
+
+    /// Every box makes this copy, and would call the same distant verifier for a signature that the next
+    /// advertisement brings. Neighbors see the copy only once its group is saved.
+    fn defer_certification(self: &Arc<Self>, template: Arc<Template>) {
+        let interval_count = MAX_GROUP_AGE_INTERVALS * self.env.lock_rng().random_range(0.5..1.0);
+        let delay = self.pacer.get_delta_interval().mul_f64(interval_count);
+        let this = self.clone();
+        self.env.platform.spawn(async move {
+            sleep(delay).await;
+            if (this.advertisements.get_advertisement(&template.version)).is_some() {
+                this.certifier.start_certification(template, None);
+            }
+        });
     }
 
     fn measure_debt(&self) -> Debt {
@@ -691,16 +705,23 @@ impl Planner {
         }
         let is_needed_soon = replicator.advertisements.is_flash_scarce()
             && !replicator.has_neighbor_copy(&advertisement);
-        if is_needed_soon || replicator.is_elected(&advertisement) {
+        let is_elected = replicator.is_elected(&advertisement);
+        if is_needed_soon || is_elected {
             replicator
                 .rendezvous
                 .report_staged_copy(advertisement.clone());
         }
         // After an edit, the advertiser may be the only box that has computed the template.
-        if (advertisement.attestations.is_empty() || advertiser == replicator.env.local_id())
+        let is_advertiser = advertiser == replicator.env.local_id();
+        if (advertisement.attestations.is_empty() || is_advertiser)
             && replicator.templates.library().has_certificate(version)
         {
-            replicator.certifier.start_certification(template, None);
+            if is_advertiser || is_elected || replicator.saver.get_copy_mode() == CopyMode::Divided
+            {
+                replicator.certifier.start_certification(template, None);
+            } else {
+                replicator.defer_certification(template);
+            }
         }
         // One copy hardly changes the price in a large cache.
         if self.flash_price == 0.0 || size_bytes as u64 > replicator.cache.budget_bytes() / 64 {

@@ -25,7 +25,7 @@ use crate::environment::Environment;
 use crate::templates::TemplateRegistry;
 
 /// In delta intervals: 20 minutes with 600 boxes. Neighbors lack the copies of that time.
-const MAX_GROUP_AGE_INTERVALS: f64 = 8.0;
+pub const MAX_GROUP_AGE_INTERVALS: f64 = 8.0;
 /// Texts are often published together, or corrected at once.
 const PINNED_WRITE_DELAY: Duration = Duration::from_secs(5);
 
