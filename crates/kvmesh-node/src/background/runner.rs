@@ -13,7 +13,7 @@ use kvmesh_core::layout::Layout;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::EngineError;
 use kvmesh_platform::ReadPriority;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::background::budgets::BackgroundBudgets;
@@ -28,6 +28,8 @@ use crate::trust::Trust;
 
 /// After a start, the verification of the stored blocks has the card to itself for the catalogs' deadline.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(30);
+/// A template that is in demand for longer has been advertised with its use count, and copied.
+const TREND_RETENTION_TIME: Duration = Duration::from_secs(300);
 
 #[derive(new)]
 pub struct JobRunner {
@@ -73,6 +75,15 @@ impl JobRunner {
             || version.is_some_and(|version| self.templates.library().is_withdrawn(&version.id));
         if !is_allowed || is_withdrawn() {
             return Ok(true);
+        }
+        if job.purpose == Purpose::Trending {
+            // Staged copies fill most of the tier, and would displace these blocks at once (P281).
+            let retention =
+                (self.cache.lock_memory_tier()).retain_trending_blocks(&layout.list_blocks());
+            self.env.platform.spawn(async move {
+                sleep(TREND_RETENTION_TIME).await;
+                drop(retention);
+            });
         }
         let started_at = Instant::now();
         let mut correct_sources = Provenance::default();

@@ -16,6 +16,8 @@ pub struct MemoryTier {
     /// The blocks that wait to be saved as a group, and are not evicted.
     staged_keys: BTreeSet<BlockKey>,
     retentions: Vec<Weak<BTreeSet<BlockKey>>>,
+    /// The blocks of the latest trending template.
+    trending_keys: Weak<BTreeSet<BlockKey>>,
     padding_bytes_per_token: usize,
     capacity_bytes: usize,
 }
@@ -26,6 +28,7 @@ impl MemoryTier {
             blocks: VecDeque::new(),
             staged_keys: BTreeSet::new(),
             retentions: Vec::new(),
+            trending_keys: Weak::new(),
             padding_bytes_per_token: model_info.padding_bytes_per_token,
             capacity_bytes: model_info.max_unsaved_bytes,
         }
@@ -82,7 +85,29 @@ impl MemoryTier {
         retention
     }
 
-    /// The retained blocks and then the newest private ones, which no other block evicts.
+    /// Like [`Self::retain_blocks`], but for half of the capacity at most, and after private blocks.
+    /// Ends the previous trend's retention.
+    pub fn retain_trending_blocks(&mut self, ids: &[BlockId]) -> Retention {
+        let retention = Arc::new(ids.iter().map(|id| id.key).collect());
+        self.trending_keys = Arc::downgrade(&retention);
+        retention
+    }
+
+    fn iter_trending_blocks(&self) -> impl Iterator<Item = &VerifiedBlock> {
+        let (keys, mut total_bytes) = (self.trending_keys.upgrade(), 0);
+        (self.blocks.iter())
+            .filter(move |block| {
+                keys.as_ref()
+                    .is_some_and(|keys| keys.contains(&block.id().key))
+            })
+            .filter(|block| !self.is_staged(block.id()))
+            .take_while(move |block| {
+                total_bytes += count_payload_bytes([*block], self.padding_bytes_per_token);
+                total_bytes <= self.capacity_bytes / 2
+            })
+    }
+
+    /// The retained blocks, the newest private ones and then the trending ones. No other block evicts them.
     fn list_protected_keys(&self) -> BTreeSet<BlockKey> {
         let retentions: Vec<_> = self.retentions.iter().filter_map(Weak::upgrade).collect();
         let is_retained =
@@ -92,6 +117,10 @@ impl MemoryTier {
         let mut total_bytes = 0;
         (self.blocks.iter().rev().filter(is_retained))
             .chain(private_blocks)
+            .chain(
+                self.iter_trending_blocks()
+                    .filter(|block| !is_retained(block)),
+            )
             .take_while(|block| {
                 total_bytes += count_payload_bytes([*block], self.padding_bytes_per_token);
                 total_bytes <= self.capacity_bytes

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use kvmesh_core::budget::Budget;
+use kvmesh_core::codec::decode;
 use kvmesh_core::key::Scope;
+use kvmesh_core::template::Advertisement;
 use kvmesh_core::trace::Event;
 use kvmesh_net::mesh::MemberTopic;
 use kvmesh_net::transport::Service;
@@ -564,5 +566,88 @@ fn write_budget_below_the_library_leaves_a_short_gap_in_each_template() {
                 "request {index}: {answer:?}"
             );
         }
+    });
+}
+
+#[test]
+fn trend_that_another_box_has_broadcast_is_not_broadcast_again() {
+    run_simulation(async {
+        let mesh = TestMesh::start(12, Settings::default()).await;
+        let text = create_text("word", 1200);
+        let ranked_indexes = rank_verifier_indexes(12, &text);
+        let second_box = mesh.get_mesh(ranked_indexes[1]);
+        publish_advertisement(second_box, 0, &create_advertisement(&text, true));
+        sleep_seconds(1).await;
+        let prompts = (0..12).map(|index| mesh.ask(index, create_marked_request(&text)));
+        let count_trends = async {
+            sleep_seconds(10).await;
+            let records = second_box.get_records(MemberTopic::TemplateAdvertisement);
+            (records.iter())
+                .filter_map(|record| decode::<Advertisement>(&record.body).ok()?.trending_text)
+                .count()
+        };
+        let (_, trend_count) = futures::join!(futures::future::join_all(prompts), count_trends);
+        assert_eq!(trend_count, 1);
+    });
+}
+
+/// From 200 boxes on, advertisements wait for a batch.
+#[test]
+fn few_boxes_call_the_verifiers_after_an_edit() {
+    const NODE_COUNT: usize = 200;
+    const TEMPLATE_COUNT: usize = 8;
+    run_simulation(async {
+        let settings = Settings {
+            cache_budget_bytes: 1_000_000_000,
+            ..Settings::default()
+        };
+        let mesh = TestMesh::start(NODE_COUNT, settings).await;
+        let old_text = create_text("old", 300);
+        mesh.publish_template("house", &old_text).await;
+        sleep_seconds(60).await;
+        for index in 0..TEMPLATE_COUNT {
+            let suffix = create_text(&format!("suffix{index}"), 300);
+            mesh.ask(index, create_marked_request(&format!("{old_text}{suffix}")))
+                .await;
+        }
+        sleep_seconds(900).await;
+        let count_packets = || -> u64 {
+            (0..NODE_COUNT)
+                .flat_map(|index| {
+                    let traffic = mesh.get_mesh(index).transport().get_service_traffic();
+                    Vec::from_iter(traffic.iter_datagram_packets())
+                })
+                .filter_map(|(service, count)| (service == Service::Rendezvous).then_some(count))
+                .sum()
+        };
+        let start_count = count_packets();
+        mesh.publish_template("house", &create_text("new", 300))
+            .await;
+        sleep_seconds(900).await;
+        let packet_count = (count_packets() - start_count) as usize;
+        assert!(
+            packet_count < NODE_COUNT * TEMPLATE_COUNT,
+            "packet_count is {packet_count}"
+        );
+    });
+}
+
+#[test]
+fn later_blocks_do_not_displace_a_trending_template_from_memory() {
+    run_simulation(async {
+        // Flash admits no full block, and the memory tier holds 2,048 tokens.
+        let mut settings = Settings {
+            cache_budget_bytes: 100_000,
+            ..Settings::default()
+        };
+        settings.engine.profile.max_unsaved_bytes = 8 << 20;
+        let mesh = TestMesh::start(3, settings).await;
+        let text = create_text("trend", 800);
+        publish_advertisement(mesh.get_mesh(0), 0, &create_advertisement(&text, true));
+        sleep_seconds(30).await;
+        let other_request = create_marked_request(&create_text("other", 1900));
+        mesh.ask(1, other_request).await;
+        let answer = mesh.ask(1, create_marked_request(&text)).await;
+        assert!(answer.sources.local_tokens >= 800, "{answer:?}");
     });
 }
