@@ -80,7 +80,7 @@ impl RecordFollower {
                 && let Some(template) = self.templates.resolve_published(text.get_anchor())
             {
                 self.verifier
-                    .start_verification(template.version, self.env.local_id());
+                    .start_verification(template.version, self.env.local_id(), None);
             }
         }
     }

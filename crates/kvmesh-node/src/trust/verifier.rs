@@ -107,11 +107,12 @@ impl Verifier {
     }
 
     /// Starts to compute a template as its verifier, at the expense of `requester`, which has its
-    /// text. Returns whether an attestation is still to come.
+    /// text, and of its `sponsor`. Returns whether an attestation is still to come.
     pub fn start_verification(
         self: &Arc<Self>,
         version: TemplateVersion,
         requester: NodeId,
+        sponsor: Option<NodeId>,
     ) -> bool {
         let running = self.verifications.list_keys();
         if running.iter().any(|(other, _)| *other == version) {
@@ -131,6 +132,7 @@ impl Verifier {
             || self.templates.library().is_withdrawn(&version.id)
             || !self.budgets.has_attestation_budget()
             || self.member_shares.is_member_share_spent(requester)
+            || sponsor.is_some_and(|id| self.member_shares.is_member_share_spent(id))
             || !(is_verifier || self.trust.is_trusted_for(version.anchor));
         if is_refused {
             return false;
@@ -147,8 +149,10 @@ impl Verifier {
                         .then(|| template.layout.tokens().len())
                 });
                 let is_admitted = requester == this.env.local_id()
-                    || token_count
-                        .is_none_or(|count| this.member_shares.admit_member_job(requester, count));
+                    || token_count.is_none_or(|count| {
+                        (sponsor.into_iter().chain([requester]))
+                            .all(|member| this.member_shares.admit_member_job(member, count))
+                    });
                 if let Some(template) = template.filter(|_| is_admitted) {
                     this.relayed_attestations.lock().insert(version, Vec::new());
                     this.work.run_job(Purpose::Verification, template).await;

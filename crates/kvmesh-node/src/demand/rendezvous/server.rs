@@ -144,7 +144,14 @@ impl RendezvousServer {
             }
         };
         if needs_verification {
-            reply.is_pending |= self.verifier.start_verification(version, requester);
+            // An advertiser that hands over a text with one user acts for that member (P282).
+            let sponsor = (self.advertisements.get_index().find_by_id(template_id))
+                .filter(|(signer, _)| *signer == requester)
+                .and_then(|(_, template)| template.sponsor)
+                .filter(|sponsor| ![requester, self.env.local_id()].contains(sponsor));
+            reply.is_pending |= self
+                .verifier
+                .start_verification(version, requester, sponsor);
             let is_published = self.advertisements.is_published_version(version);
             if is_published || !self.member_shares.is_member_share_spent(requester) {
                 self.verifier.update_advertisement(version, requester);
