@@ -48,6 +48,9 @@ prepare_image() {
 }
 
 check_first_boot() {
+    # A stage starts while the system is still booting.
+    wait_until test ! -e /etc/kvmesh/unpersonalized
+    journalctl --boot --unit kvmesh-personalize --unit kernel-command-line --no-pager --output short-monotonic
     [[ $(hostname) = kvmesh-???????? ]] || fail_test "the copy has the host name $(hostname)"
     wait_until systemctl is-active kvmesh
     assert_equal "the label" 4C "$(kvmesh members --json | jq --raw-output '.[].label')"
