@@ -89,8 +89,42 @@ With 48 MB, these still exceeded the limit, almost only by traffic that waits fo
 After an edit, rendezvous calls take 53 packets/s. Their responses were charged to a few servers, whose charges are capped, so I expected charging the callers to suffice. It gained nothing by itself,
 because the elected copies that cause those calls ignored any debt. The p99 TTFT of `house-update` was 8.5 to 9.0 s before, and 9.5 s with all four.
 `peak` then had 221 packets/s and a p99 excess of 5.93 s, from 5.79.
-**Stampedes became slower:** the median TTFT of seed 101 rose from 0.74 to 1.3 s, and the p95 of its burst with 60 s of lead from 5.6 to 10.2 s. That was not traced. The wait of elected copies is the likely cause, and should perhaps exempt a template that is being used.
+**Stampedes became slower:** the median TTFT of seed 101 rose from 0.74 to 1.3 s, and the p95 of its burst with 60 s of lead from 5.6 to 10.2 s. I blamed the wait of elected copies, but [the smaller memory tier](bugs/P281-trending-template-displaced.md) was the cause.
 The lower rate costs `default-cache` nothing, because staged files cut its deltas to a third: its copies end about 6,000 s before the peak.
+
+### Bursts that no budget paced
+
+A temporary patch logged every frame with its message type, ends and link. Each figure is one run, against `cc81a242`.
+
+**One order for a batch's copies.** With granite, the first large batch of advertisements caused 28,000 text packets in one minute, against 5,500 in later ones.
+Each template had its own random delay, so each box began with another one, and every relay pulled all that its subtree had chosen: seven texts per box, half of the requests being retransmissions. The templates of one review now share one delay.
+
+**One broadcast of a trend.** In a burst, lookups time out and reach the second rendezvous box, which saw a trend too, and broadcast the text again 7 to 10 s later.
+That batch met 200 block transfers, so the fallback overtook it and flooded the text: 19 more packets per box in all. A rendezvous box now omits a trend that its index already has.
+
+| Maximum | Before | After |
+| --- | --- | --- |
+| One order: the first 14 minutes of granite's `default-cache`, seed 103, whose burst was traced | 284 | 223 |
+| The same, seeds 1 and 2 | 220, 224 | 213, 219 |
+| One broadcast: `stampede`, seed 101 | 263 | 237 |
+| That, with [the trend kept in memory](bugs/P281-trending-template-displaced.md); seed 2 | | 247; 220 |
+
+One build had both changes, but small caches never use the first, and those minutes of granite are dominated by texts. Any change moves the batches' timing, so seed 103 may also have lost its large batch by chance.
+The stampede's margin is thin: two bursts in five minutes cause 400 saves, whose deltas take 64 packets/s and cannot wait.
+
+### An edit with 1 GB
+
+After an edit, every box asked each template's verifier for a signature, over seven hops. While every box copies everything, only the elected boxes and the advertiser now do so at once. The others wait 10 to 20 minutes for the advertisement.
+
+| `edits-300` | Rendezvous packets | Domain | Maximum | p99 |
+| --- | --- | --- | --- | --- |
+| Seed 1: before; after | 54,700; 31,300 | 6.4, 7.1; 4.5, 5.7 | 378; 367 | 5.63; **6.26** |
+| Seed 2 | 37,000; 36,000 | 4.5, 6.0; 4.5, 5.9 | 377; 372 | 7.13; 7.13 |
+
+Seed 2 gains nothing, probably because its write budget made neighbors divide the copies from the first edit on.
+A single edit (seed 1) has a maximum of 269, from the 6th to the 11th minute after it. Summary requests rise from 1,300 a minute to 9,900 in the ninth.
+That fits `wait_for_delta_budget`: all boxes begin to wait at the edit, the calls keep them in debt, which hides the jitter, and all give up after three delta intervals, or 480 s.
+A jitter after the debt should spread that. It was not tried, and would delay first copies.
 
 ## Under faults
 
@@ -105,9 +139,35 @@ The lower rate costs `default-cache` nothing, because staged files cut its delta
 | Probes of wiped and changed boxes | 0.00 | 0.45 |
 | Quorum reads, and the rest | 0.09 | 0.49 |
 
-The first two rows alone exceed 2 %, and slowing the texts would delay the repairs that the p99 needs. I estimate that a third of the other rows is avoidable, which would leave 4 %. None of this was built:
+Two causes were removed. Each cell is the domain at the peak, in one run of seed 1. "Zone" is `large-site-faults` with 500 boxes on `building`, which has the estate's 2.2 % and simulates in five minutes.
 
-- A restarted box gets 24 snapshots, although its file would do as the base of deltas.
-- The first part of a snapshot is sent to a dead neighbor up to 20 times.
-- A wiped box searches in full unless eight former neighbors have contacted it.
+| Change | `faults-default-cache` | Zone |
+| --- | --- | --- |
+| `cc81a242` | 4.76 | 2.16 |
+| A box ranks the sources of texts by its last two pulls. One wiped box had pulled its library from a neighbor at 0.5 Mbps, which alone took 0.45 % | 4.31 | Not run |
+| A restarted box's saved summaries are the base of deltas. It had got 24 snapshots | 4.1 | 2.04 |
+
+The p99 of `faults-default-cache` went from 1.60 to 1.66. Those builds also had the changes of the previous sections.
+
+### No physical limit explains the rest
+
+I counted the least airtime: every box receives each needed byte once, over its fastest link, in full frames, with 24 % loss on the slow links. Only quorum reads cross 6.8 hops.
+The bytes are estimates from the frame log: 200 per comparison every 20 s, the new templates' texts, 72 KB of summaries for a wiped or damaged box, and 350 KB of texts and records for a wiped one.
+
+| Busiest domain (%) | Least | Measured, at 4.31 | Zone: least | Measured |
+| --- | --- | --- | --- | --- |
+| Comparisons, with the responses to all record requests | 0.12 | 1.1 | 0.12 | 0.7 |
+| Texts, and for the least also advertisements and a wiped box's summaries | 0.38 | 0.6 | 0.20 | 0.5 |
+| Summaries | 0.11 | 0.6 | 0.01 | 0.3 |
+| Quorum reads | 0.07 | 0.2 | 0.05 | 0.1 |
+| Batches, trees, new fingerprints, probes and the rest | 0 | 1.8 | 0 | 0.4 |
+| Total | 0.7 | 4.3 | 0.4 | 2.0 |
+
+The least counts no retransmission to a dead box, although no protocol can avoid them all. Still, **2 % is missed by overhead, not by physics**. An earlier version of this entry implied otherwise.
+No single message type has more than a sixth of it. What remains to try, with its share of the 4.3 %:
+
+- Probes, 0.6. Boxes with a rare fingerprint measure each other with full-size trains over several hops, and a wiped box searches in full unless eight former neighbors have contacted it.
+- The first part of a delta goes to a dead neighbor 13 times, about 0.2. Pings instead would need a round trip where one delivery suffices now. By calculation, a delta through a lossy relay would then fail once in 550 instead of 46,000.
+- The tree keeps its edges over links that have slowed, 0.3, and 20 new fingerprints are offered and then pulled by every box, about 0.3.
+- The ring's distant comparisons while successors are dead, about 0.15. They carry revocations.
 - Sending keys instead of bits would shrink a delta by only a third, by calculation.

@@ -1,8 +1,11 @@
 # P7: A mass restart exceeds the packet budget
 
-**Open for stampedes.** `stampede` (seed 101) had 237 to 311 packets/s on five builds. In the traced one with 269, the tree took 20 s for a trending text, so the fallback flooded it too. 200 prompts also save their blocks at once.
+**Open for edits with 1 GB.** One edit of the whole house text has 269 packets/s, and `edits-300` has 367 and 372 (seeds 1 and 2). `day-of-edits`, seed 201, had 315 at `cc81a242`.
+[The causes, and what to try](../airtime-budget.md#an-edit-with-1-gb). `tests/known_issues/simulator/packet_limit.py` runs `edits-300`.
 
-**Fixed for the other measured workloads.** Six of the seeds 103 to 116 of `default-cache` exceeded 250 packets/s, by up to 14, in the first five minutes of their history. [The budget's entry](../airtime-budget.md#the-first-five-minutes) has the causes.
+**Fixed for stampedes and for a large library.** `stampede` had up to 311, and granite's `default-cache` 284. [Both had duplicate work](../airtime-budget.md#bursts-that-no-budget-paced).
+
+**Fixed for the first five minutes of a new building.** Six of the seeds 103 to 116 of `default-cache` exceeded 250 packets/s, by up to 14, in the first five minutes of their history. [The budget's entry](../airtime-budget.md#the-first-five-minutes) has the causes.
 
 **The mass restart is closed by a change of the limit.** The 250 packets/s now apply to workloads without faults. With faults, control traffic may take 10 % of the busiest collision domain in any five minutes.
 `faults-default-cache` has 7.8 % and 456 packets/s with [the airtime budget](../airtime-budget.md). The test is now `mass_restart_stays_within_the_airtime_budget`. The rest describes the earlier limit.
@@ -40,5 +43,3 @@ Models found it with the workload `faults`. [One-way loss](P7-one-way-traffic.md
 **To try** for 600 boxes: download several chunks per request, and send a restarted box no summary that it has on flash. Both change the protocol.
 
 **Test.** `known_issue_mass_restart_stays_within_the_packet_budget`: 72 packets/s among 200 boxes, whose share is 50.
-
-`default-cache` with granite's profile also had 284 packets/s on seed 103 at `a9212e2f`, in the second five minutes of its history, and 220 and 227 on two other seeds. At `255c4bf8`, that seed had 253. It is not traced.
