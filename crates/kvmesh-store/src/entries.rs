@@ -130,7 +130,7 @@ impl StoreState {
         let transfer_time = Duration::from_secs(entry.block.size_bytes / MIN_READ_BYTES_PER_S);
         let (disk, path) = (&self.platform.disk, self.get_path(entry.block.id));
         let timeout = READ_TIMEOUT.max(transfer_time);
-        if entry.is_staged {
+        if entry.is_staged && !self.renamed_keys.lock().contains(&entry.block.id.key) {
             let staging_path = self.get_staging_path(entry.block.id);
             match disk
                 .read_with_timeout(&staging_path, priority, timeout)

@@ -75,6 +75,7 @@ impl StoreState {
         entries.retain(|entry| self.index.lock().is_current(entry));
         let result = self.rename_staged_files(&entries).await;
         for entry in entries {
+            self.renamed_keys.lock().remove(&entry.block.id.key);
             let mut index = self.index.lock();
             if result.is_err() {
                 drop(index);
@@ -99,6 +100,7 @@ impl StoreState {
         let _guard = disk.lock_directory(BLOCK_DIRECTORY).await;
         for id in entries.iter().map(|entry| entry.block.id) {
             (disk.rename(&self.get_staging_path(id), &self.get_path(id))).await?;
+            self.renamed_keys.lock().insert(id.key);
         }
         disk.sync_directory(BLOCK_DIRECTORY).await
     }

@@ -59,6 +59,8 @@ pub(crate) struct StoreState {
     pub listing: OnceCell<()>,
     /// The private files that the listing found, until each is known to hold no plaintext.
     pub unchecked_paths: Mutex<BTreeSet<String>>,
+    /// The staged blocks whose files have their final names, until their group's save ends.
+    pub renamed_keys: Mutex<BTreeSet<BlockKey>>,
     pub verification_queue: VerificationQueue,
     pub retry_queue: RetryQueue,
     pub legacy_reads: LegacyReads,
@@ -83,6 +85,7 @@ impl StoreState {
             key_commit: OnceCell::new(),
             listing: OnceCell::new(),
             unchecked_paths: Mutex::default(),
+            renamed_keys: Mutex::default(),
             verification_queue: VerificationQueue::default(),
             retry_queue: RetryQueue::default(),
             legacy_reads: LegacyReads::default(),

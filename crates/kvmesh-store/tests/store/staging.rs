@@ -6,7 +6,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use kvmesh_core::block::VerifiedBlock;
 use kvmesh_core::trace::Event;
-use kvmesh_sim::run_simulation;
+use kvmesh_platform::ReadPriority;
+use kvmesh_sim::{ReadFault, run_simulation};
 use kvmesh_store::{Store, StoreConfig, StoreError};
 use tokio::time::sleep;
 
@@ -44,6 +45,27 @@ fn staged_blocks_are_readable_and_announced_only_by_their_save() {
             blocks.each_ref().map(get_path)
         );
         assert_eq!(store.list_staged_blocks(), []);
+    });
+}
+
+#[test]
+fn prompt_reads_a_renamed_block_with_one_operation() {
+    run_simulation(async {
+        let host = Host::new(1);
+        let store = host.open_store(CONFIG).await;
+        let blocks = stage_blocks(&store).await;
+        let read_blocks = async {
+            while (blocks.iter()).any(|block| host.disk.get_file(&get_path(block)).is_none()) {
+                sleep(Duration::from_millis(1)).await;
+            }
+            assert_eq!(store.list_staged_blocks().len(), blocks.len());
+            let staging_path = format!("{}.", get_path(&blocks[0]));
+            (host.disk).set_read_fault(&staging_path, Some(ReadFault::Error));
+            (store.read_with_priority(&blocks[0].id().key, ReadPriority::Prompt)).await
+        };
+        let (result, block) = futures::join!(store.save_staged_blocks(), read_blocks);
+        result.unwrap();
+        assert!(block.is_some());
     });
 }
 
