@@ -12,6 +12,8 @@ use super::lookups::list_received_lookups;
 
 /// The saves that an eviction makes room for follow within this time.
 const SAVE_GROUP_DURATION_S: f64 = 30.0;
+/// Between two writes of one group, on the slowest injected flash.
+const MAX_WRITE_INTERVAL_S: f64 = 2.0;
 /// The longest delay between two retries of a suspended block.
 const MAX_RETRY_DELAY_S: f64 = 256.0;
 /// Upper bound of a file's header, provenance and encryption overhead.
@@ -150,9 +152,19 @@ fn is_cache_full(
     let size_bytes: u64 = (std::collections::BTreeSet::from_iter(ids.chain(unsaved_ids)).iter())
         .map(|id| u64::from(id.token_count) * bytes_per_token as u64 + FILE_OVERHEAD_BYTES)
         .sum();
-    // A stop or a pause can separate an eviction from its saves.
-    let save_period = time_s..time_s + MAX_FAULT_DURATION_S;
+    // A stop or a pause can separate an eviction from its saves, or from the rest of them.
+    let mut save_period = time_s..time_s + MAX_FAULT_DURATION_S;
+    for event in &run.evidence.traces[node] {
+        if matches!(
+            event.value,
+            Event::BlockSaved { .. } | Event::BlockStaged { .. }
+        ) && save_period.contains(&event.time_s)
+        {
+            save_period.end =
+                (event.time_s + MAX_WRITE_INTERVAL_S).clamp(save_period.end, period.end);
+        }
+    }
     size_bytes > budget_bytes
         || run.timeline.was_down(node, &save_period)
-        || save_period.end > run.evidence.end_s
+        || time_s + MAX_FAULT_DURATION_S > run.evidence.end_s
 }

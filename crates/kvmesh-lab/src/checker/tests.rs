@@ -486,6 +486,19 @@ fn a_damaged_file_that_a_power_cut_restores_fills_the_cache_until_its_removal() 
 }
 
 #[test]
+fn a_stop_excuses_an_eviction_only_while_its_group_is_being_written() {
+    for (write_s, expected_violations) in [(204.5, &[][..]), (203.5, &[Durability])] {
+        let mut fixture = Fixture::new();
+        fixture.evidence.disk_listings[0].files.remove(1);
+        let (key, id) = (derive_private_block().key, derive_block("five six seven "));
+        fixture.add_event(200.0, HOLDER, Event::BlockRemoved { key });
+        fixture.add_event(write_s, HOLDER, Event::BlockStaged { id });
+        fixture.add_fault(206.0, FaultAction::Kill, &[HOLDER]);
+        fixture.assert_violations(expected_violations);
+    }
+}
+
+#[test]
 fn a_revocation_excuses_no_removal_on_a_node_that_fetched_nothing() {
     let mut fixture = Fixture::new();
     fixture.evidence.disk_listings[0].files.remove(0);
