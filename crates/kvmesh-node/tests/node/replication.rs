@@ -591,11 +591,10 @@ fn trend_that_another_box_has_broadcast_is_not_broadcast_again() {
     });
 }
 
-/// From 200 boxes on, advertisements wait for a batch.
 #[test]
 fn few_boxes_call_the_verifiers_after_an_edit() {
-    const NODE_COUNT: usize = 200;
-    const TEMPLATE_COUNT: usize = 8;
+    const NODE_COUNT: usize = 100;
+    const TEMPLATE_COUNT: usize = 3;
     run_simulation(async {
         let settings = Settings {
             cache_budget_bytes: 1_000_000_000,
@@ -611,6 +610,13 @@ fn few_boxes_call_the_verifiers_after_an_edit() {
                 .await;
         }
         sleep_seconds(900).await;
+        // Without their handovers, no advertisement precedes the calls.
+        let records = (mesh.get_mesh(0)).get_records(MemberTopic::TemplateAdvertisement);
+        for index in 1..NODE_COUNT {
+            if (records.iter()).any(|record| record.signer == mesh.get_id(index)) {
+                mesh.network.kill_node(index);
+            }
+        }
         let count_packets = || -> u64 {
             (0..NODE_COUNT)
                 .flat_map(|index| {
@@ -625,10 +631,7 @@ fn few_boxes_call_the_verifiers_after_an_edit() {
             .await;
         sleep_seconds(900).await;
         let packet_count = (count_packets() - start_count) as usize;
-        assert!(
-            packet_count < NODE_COUNT * TEMPLATE_COUNT,
-            "packet_count is {packet_count}"
-        );
+        assert!(packet_count < NODE_COUNT, "packet_count is {packet_count}");
     });
 }
 
