@@ -24,7 +24,7 @@ RUST_TESTS = {
 }
 CASES = {
     "H21": "engine/memory_of_a_small_machine.py",
-    "H44": "simulator/staggered_power_cut.workload.jsonl",
+    "H44": "simulator/staggered_power_cut.py",
     "S28": "simulator/slow_lossy_join.case.jsonl",
     "P7": "simulator/packet_limit.py",
     "P54": "../../crates/kvmesh-lab/tests/large_regressions/joining-boxes-resume-behind-slow-relays.case.jsonl",
@@ -39,10 +39,7 @@ class BrokenPromiseError(Exception):
     pass
 
 
-def create_command(case_path: Path, output_directory: Path) -> list[str | Path]:
-    if case_path.name.endswith(".workload.jsonl"):
-        options = ["--routing=hwmp", f"--output-directory={output_directory}"]
-        return [BINARY_DIRECTORY / "kvmesh-lab", "simulate", case_path, *options]
+def create_command(case_path: Path) -> list[str | Path]:
     if case_path.suffix == ".jsonl":
         return [BINARY_DIRECTORY / "kvmesh-lab", "fuzz", "--case", case_path]
     return [sys.executable, case_path]
@@ -51,11 +48,11 @@ def create_command(case_path: Path, output_directory: Path) -> list[str | Path]:
 # Not strict, because box IDs and timing are random.
 @pytest.mark.xfail(raises=BrokenPromiseError, strict=False)
 @pytest.mark.parametrize("bug_id", CASES)
-def test_known_issue(bug_id: str, tmp_path: Path) -> None:
+def test_known_issue(bug_id: str) -> None:
     if not os.environ.get("KVMESH_ALL_KNOWN_ISSUES"):
         pytest.skip("requires KVMESH_ALL_KNOWN_ISSUES=1")
     environment = os.environ | {"KVMESH_BINARY_DIRECTORY": str(BINARY_DIRECTORY), "KVMESH_MODEL": str(MODEL_PATH)}
-    command = create_command(CASE_DIRECTORY / CASES[bug_id], tmp_path / "run")
+    command = create_command(CASE_DIRECTORY / CASES[bug_id])
     result = subprocess.run(command, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     if result.returncode == 1:
         raise BrokenPromiseError(result.stdout)

@@ -24,4 +24,4 @@ One run each, with SmolLM2's profile; none had a violation:
 | `staggered_power_cut`, whose prompts all select a published template, with 3 boxes off | 0.47 / 5.8 / 18 |
 | The same with 120 off | 0.39 / 4.7 / 23 |
 
-**Tests.** `staggered_boots_with_dead_boxes_cause_few_path_discoveries` has 200 boxes. `staggered_power_cut.workload.jsonl` checks only violations, and so passes.
+**Tests.** `staggered_boots_with_dead_boxes_cause_few_path_discoveries` has 200 boxes. `staggered_power_cut.py` fails while a prompt waits over 2 s for its quorum read.
