@@ -18,6 +18,7 @@ from bench.audit.trace_checks import check_removals, check_traces, read_trace
 
 # Of a 404, and of the error event in a stream that has begun.
 UNKNOWN_NAME_ERROR = "not found; this box has"
+MISSING_TEXT_ERROR = "could not download within a minute"
 RECONNECT_LIMIT_S = 30.0
 # A node cannot tell a shorter pause from a busy CPU.
 MIN_NOTICED_PAUSE_S = 2.0
@@ -151,8 +152,9 @@ def check_responses(record: Record, history: SiteHistory, findings: Findings) ->
         ):
             continue
         findings.add_trial("framing", not exchange.framing_error, f"{name}: {exchange.framing_error}")
-        if UNCHECKED_NAME_ERROR in error:
-            is_revoked = history.revocations.get(exchange.node, (NEVER,))[0] < exchange.ended_at
+        is_revoked = history.revocations.get(exchange.node, (NEVER,))[0] < exchange.ended_at
+        # A wiped node can send a revoked one an edit's entry, but never its text.
+        if UNCHECKED_NAME_ERROR in error or (is_revoked and MISSING_TEXT_ERROR in error):
             findings.add_trial("refusal_has_cause", is_revoked or may_lack_quorum(record, exchange), name)
             continue
         is_answered = bool(exchange.usage) or (exchange.kind == "name" and UNKNOWN_NAME_ERROR in error)
