@@ -13,5 +13,7 @@ mod tests;
 
 pub use arrangement::ProfileMatch;
 pub use derivation::{Derivation, DerivationError, DerivationOptions, derive_profile};
-pub use profile::{ClientProfile, PreparedPrefix, ProfileError, get_tool_name};
+pub use profile::{
+    ClientProfile, PreparedPrefix, ProfileError, format_canonical_tool, get_tool_name,
+};
 pub use recording::Recording;

@@ -155,7 +155,7 @@ pub fn get_tool_name(tool: &Value) -> &str {
 
 /// Returns a text that is equal for tools that differ only in the order of an `enum` or of `required`.
 /// Those are sets, which Python clients list in another order after each start.
-pub(crate) fn format_canonical_tool(tool: &Value) -> String {
+pub fn format_canonical_tool(tool: &Value) -> String {
     let mut tool = tool.clone();
     sort_sets(&mut tool);
     tool.to_string()
