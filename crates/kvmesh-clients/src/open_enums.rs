@@ -1,7 +1,7 @@
 //! Tools that differ between homes only in an `enum` of names, such as those of the to-do lists.
 //!
 //! A profile has such a tool with an empty, or open, `enum`, which matches any values. It is rendered
-//! with that `enum` last, so that boxes can prepare the rest of the tool.
+//! with that `enum` as late as possible, so that boxes can prepare most of the tool.
 
 use std::collections::BTreeMap;
 
@@ -71,18 +71,20 @@ pub(crate) fn match_tool(public_tool: &Value, tool: &Value) -> Option<Value> {
         }
     }
     (format_canonical_tool(&filled_tool) == format_canonical_tool(tool)).then_some(())?;
-    move_open_enums_last(&mut filled_tool, public_tool);
+    move_open_enums_last(&mut filled_tool, public_tool, false);
     Some(filled_tool)
 }
 
-/// Moves each key of `schema` that leads to an open enum of `public_schema` after its siblings.
-/// Returns whether there is such a key.
-fn move_open_enums_last(schema: &mut Value, public_schema: &Value) -> bool {
+/// Moves each key of `schema` that leads to an open enum of `public_schema` after its siblings, unless
+/// `keeps_order`. Returns whether there is such a key.
+///
+/// The parameters keep their order, because the model writes its arguments in that order.
+fn move_open_enums_last(schema: &mut Value, public_schema: &Value, keeps_order: bool) -> bool {
     let mut has_open_enum = false;
     match (schema, public_schema) {
         (Value::Array(items), Value::Array(public_items)) => {
             for (item, public_item) in items.iter_mut().zip(public_items) {
-                has_open_enum |= move_open_enums_last(item, public_item);
+                has_open_enum |= move_open_enums_last(item, public_item, false);
             }
         }
         (Value::Object(fields), Value::Object(public_fields)) => {
@@ -90,11 +92,14 @@ fn move_open_enums_last(schema: &mut Value, public_schema: &Value) -> bool {
                 let is_open = match (key.as_str(), public_value) {
                     ("enum", Value::Array(values)) => values.is_empty(),
                     (key, _) if DATA_KEYWORDS.contains(&key) => false,
-                    _ => move_open_enums_last(&mut fields[key], public_value),
+                    _ => move_open_enums_last(&mut fields[key], public_value, key == "properties"),
                 };
-                if is_open && let Some(value) = fields.shift_remove(key) {
+                has_open_enum |= is_open;
+                if is_open
+                    && !keeps_order
+                    && let Some(value) = fields.shift_remove(key)
+                {
                     fields.insert(key.clone(), value);
-                    has_open_enum = true;
                 }
             }
         }
