@@ -149,7 +149,7 @@ fn enum_of_names_is_published_empty_unless_it_has_several_equal_values() {
 }
 
 #[test]
-fn households_names_are_rendered_at_the_end_of_their_tool() {
+fn households_names_follow_the_description_and_parameters_keep_their_order() {
     let profile =
         derive_from_tools(["Shopping", "Gifts"].map(|name| create_list_tool(&[name], "Read.")));
     let tool = create_list_tool(&["Pills", "Bills"], "Read.");
@@ -159,7 +159,8 @@ fn households_names_are_rendered_at_the_end_of_their_tool() {
     // Equality ignores the order of keys.
     assert_eq!(actual_tools, std::slice::from_ref(&tool));
     let text = actual_tools[0].to_string();
-    assert!(text.ends_with(r#"["Pills","Bills"]}}}}}"#), "{text}");
+    let expected_end = r#"["Pills","Bills"]},"status":{"enum":["open","done"]}}}}}"#;
+    assert!(text.ends_with(expected_end), "{text}");
 
     let mut other_tool = tool;
     other_tool["function"]["parameters"]["properties"]["status"]["enum"] = json!(["open"]);
