@@ -1,52 +1,52 @@
 # Where the time goes
 
-The main job is a resident's wait for the first token at the morning peak. This first table is of 600 boxes under every kind of fault, in one run.
+The main job is a resident's wait for the first token at the morning peak. This table is of 600 boxes under every kind of fault, in one run of `3629c297`. It is not of the full size of 5,000.
 
 `faults-default-cache-building`, seed 103, 600 boxes, simulated time.
 
 | 1,142 answered prompts, seconds | p50 | p90 | p99 | Last |
 | --- | --- | --- | --- | --- |
-| TTFT | 0.51 | 0.98 | 6.02 | 11.70 |
+| TTFT | 0.46 | 0.94 | 6.02 | 11.70 |
 | Ideal cache | 0.27 | 0.48 | 4.76 | 16.65 |
 | Limit: no queue, and the least restoring | 0.35 | 0.72 | 4.76 | 16.65 |
 
 | Mean seconds | Typical (p45 to p55) | Fastest 90 % | Slowest 1 % |
 | --- | --- | --- | --- |
-| **TTFT** | **0.511** | **0.493** | **7.601** |
-| Ideal cache | 0.359 | 0.293 | 6.603 |
-| Limit: no queue, and the least restoring | 0.386 | 0.376 | 6.688 |
-| TTFT / limit | 1.3 | 1.3 | 1.1 |
-| Computing: the user's own text | 0.304 | 0.252 | 0.089 |
+| **TTFT** | **0.453** | **0.467** | **7.608** |
+| Ideal cache | 0.344 | 0.294 | 6.603 |
+| Limit: no queue, and the least restoring | 0.380 | 0.374 | 6.688 |
+| TTFT / limit | 1.2 | 1.2 | 1.1 |
+| Computing: the user's own text | 0.307 | 0.253 | 0.089 |
 | Computing: the first token | 0.100 | 0.100 | 0.100 |
 | Computing: a template's first use in the zone | 0 | 0 | 3.931 |
-| Computing: a template, with no holder worth a transfer | 0 | 0 | 1.063 |
-| Restoring: flash reads that no decoding overlaps | 0.022 | 0.019 | 0.004 |
-| Restoring: decoding | 0.078 | 0.116 | 0.095 |
-| Receiving, and computing meanwhile | 0 | 0 | 0.393 |
-| Waiting for a lookup, and computing meanwhile | 0 | 0 | 0.354 |
-| Waiting for a signed copy, and computing meanwhile | 0 | 0 | 1.329 |
-| Waiting for a holder or its timeout, and computing meanwhile | 0 | 0 | 0.004 |
-| Waiting for the engine: another prompt | 0 | 0 | 0.235 |
-| Waiting for the engine: a step of idle work | 0.004 | 0.006 | 0.004 |
-| Waiting for a quorum read or a newer text | 0.002 | 0 | 0 |
+| Computing: a template, with no holder worth a transfer | 0 | 0 | 0.953 |
+| Restoring: flash reads that no decoding overlaps | 0.013 | 0.017 | 0.004 |
+| Restoring: decoding | 0.026 | 0.091 | 0.077 |
+| Receiving, and computing meanwhile | 0 | 0 | 0.419 |
+| Waiting for a lookup, and computing meanwhile | 0 | 0 | 0.370 |
+| Waiting for a signed copy, and computing meanwhile | 0 | 0 | 1.424 |
+| Waiting for a holder or its timeout, and computing meanwhile | 0 | 0 | 0.002 |
+| Waiting for the engine: another prompt | 0 | 0 | 0.233 |
+| Waiting for the engine: a step of idle work | 0.007 | 0.006 | 0.006 |
+| Waiting for a quorum read or a newer text | 0 | 0 | 0 |
 | Waiting for the previous turn or the box's start | 0 | 0 | 0 |
 | Unattributed | 0 | 0 | 0 |
 
 | Slowest 1 %: longest activity | Circumstance | Prompts | Mean TTFT | Limit |
 | --- | --- | --- | --- | --- |
-| Computing: a template's first use in the zone | template with 0 earlier user(s) in the zone | 6 | 8.15 | 8.03 |
+| Computing: a template's first use in the zone | template with 0 earlier user(s) in the zone | 6 | 8.16 | 8.03 |
 | Waiting for a signed copy, and computing meanwhile | no template, or a common one | 3 | 7.10 | 2.80 |
 | Computing: a template, with no holder worth a transfer | fault: the box has just restarted or resumed | 1 | 6.02 | 16.65 |
 | Waiting for a signed copy, and computing meanwhile | fault: the box has just restarted or resumed | 1 | 6.14 | 6.09 |
-| Receiving, and computing meanwhile | no template, or a common one | 1 | 8.84 | 0.94 |
+| Receiving, and computing meanwhile | no template, or a common one | 1 | 8.89 | 0.94 |
 
 | Phase, seconds | Boxes | 50 % | 90 % | Last | Unfinished | Limit | Counted as |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | Joining: knows every member | 600 | 186 | 198 | 211 | 0 | 150 | until the zone's last box is installed |
 | Publication: has the text | 600 | 1.9 | 2.3 | 3.2 | 0 | 0.18 | the text at the highest link rate, once for each radio of a collision domain |
 | Publication: its state is on flash | 600 | 17.5 | 18.0 | 18.9 | 0 | 10.8 | that, and the prefill of the whole text |
-| Copying: has 90 % of the zone's library on flash | 600 | 6,020 | 6,227 | 9,039 | 0 | 5,550 | computing each block as soon as any box of the zone has it |
-| Restart: is current | 120 | 253 | 597 | 597 | 12 | none | one round trip to a quorum, which is not measured |
+| Copying: has 90 % of the zone's library on flash | 600 | 5,999 | 6,204 | 9,213 | 0 | 5,550 | computing each block as soon as any box of the zone has it |
+| Restart: is current | 120 | 259 | none | 599 | 13 | none | one round trip to a quorum, which is not measured |
 | Restart: serves 90 % of its earlier blocks | 120 | none | none | 28.6 | 80 | 1,311 | reading the blocks that survived, and computing the others |
 
 | Phase | Box time up to the 90 % | Channel busy | The last 10 %, against the others |
@@ -54,9 +54,26 @@ The main job is a resident's wait for the first token at the morning peak. This 
 | Joining: knows every member | waiting for the installer 80 %; waiting for member records 20 % | 37.7 % | waiting for member records +17.4 s |
 | Publication: has the text | waiting for the text 100 % | 8.4 % | waiting for the text +0.59 s |
 | Publication: its state is on flash | computing 61 %; waiting for the engine or the write 28 %; waiting for the text 11 % | 4.5 % | waiting for the text +0.59 s |
-| Copying: has 90 % of the zone's library on flash | waiting for the airtime budget 65 %; computing 20 %; no demand known 12 %; random delay or backoff 1 % | 1.7 % | waiting for the airtime budget +1,046 s |
-| Restart: is current | waiting for a quorum read 59 %; computing 41 %; answering 1 % | 4.5 % | computing +286 s; waiting for a quorum read +36.5 s |
-| Restart: serves 90 % of its earlier blocks | computing 65 %; waiting for the airtime budget 20 %; no demand known 7 %; on disk 4 %; waiting for the engine 1 %; answering 1 %; downloading a text 1 % | 3.9 % | computing +403 s; waiting for the airtime budget +123 s; no demand known +45.7 s; 42.6 times the work |
+| Copying: has 90 % of the zone's library on flash | waiting for the airtime budget 65 %; computing 20 %; no demand known 13 %; random delay or backoff 2 % | 1.6 % | waiting for the airtime budget +1,138 s |
+| Restart: is current | waiting for a quorum read 61 %; computing 39 %; answering 1 % | 4.3 % | waiting for a quorum read +209 s; computing +123 s |
+| Restart: serves 90 % of its earlier blocks | computing 65 %; waiting for the airtime budget 20 %; no demand known 7 %; on disk 4 %; waiting for the engine 2 %; answering 1 % | 3.5 % | computing +403 s; waiting for the airtime budget +124 s; no demand known +45.8 s; 42.6 times the work |
+
+## Hard cases at 600 boxes
+
+One run each, of [the sweep's workloads](limits.md) with seed 201, and of `default-cache` and `power-cut` with seed 103. Rows with a star ran on `3629c297`, and the others on `d4a52522`. Times are means in seconds, with the limit in brackets.
+
+| Workload | Fastest 90 % | Slowest 1 % | Where the excess goes | So |
+| --- | --- | --- | --- | --- |
+| `default-cache` | 0.46 (0.37) | 4.1 (3.9) | Nowhere: 3.2 s of the tail are first uses | Only a faster engine helps |
+| `faults-default-cache`* | 0.47 (0.37) | 7.6 (6.7) | 1.4 s without a signed copy, 0.4 s in lookups | |
+| `power-cut`* | 0.46 (0.36) | 8.2 (6.4) | 1.4 s of quorum reads, and 2.8 s before P115's fix. One prompt took 11 s for 0.25 s of work | Coordination |
+| `edits-300` | 0.71 (0.59) | 15.1 (10.9) | For 12 s after an edit, every box computes the new text at once | Less work: `--when-ready` |
+| `new-library` | **1.29 (0.62)** | 19.9 (14.9) | 0.42 s of the bulk are transfers. 14.6 s of the tail are first uses | Links and the engine |
+| `wipes-90`* | **1.02 (0.37)** | **15.1 (2.0)** | Wiped boxes wait for the airtime budget for 85 % of the peak, and compute for 10 %. None has refilled at its end | Coordination: send fewer packets for a copy |
+| `load-16` | 0.46 (0.35) | **52.9 (0.6)** | 46 s in the queue of the prompt's own box. The ideal cache needs 24 s | Less work for each box. No cache helps |
+
+In `load-16`, 3.1 s of the tail were unattributed, because a prompt took the event of an equally long one that had overtaken it. That is fixed, and the run was not repeated.
+In `edits-300`, an edit's text reaches 90 % of the boxes in 2.2 s, but its state is on flash only after 85 s at the median, and in 330 of 1,800 cases never. Prompts use it from memory after 12 s. The cause was not traced.
 
 ## Method
 
