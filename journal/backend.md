@@ -93,7 +93,7 @@ The build had SmolLM2's calibration without [the keys' gain](recall.md).
 | Q6_K, 1, best | 2,127: 2.74 (2.0 to 3.1) |  | 74: 3.24 (2.0 to 4.1) |  | 15: 2.21 (1.5 to 2.6) |  |  |
 
 \* One box served all rounds. While idle it preloaded an earlier round's text, which had more uses, so many questions also restored their prefix. The benchmark now starts a box for each text.
-A box does not favor its most recent prompt, and whether it should was not tested.
+The box [now keeps the last prefix decoded](decoded-blocks.md#the-unused-context).
 
 ## Checks
 
@@ -117,3 +117,28 @@ Without SDOT, three tokens per tile spilled, and took 12.7 cycles on the A53. De
 - On four CPUs that other jobs shared, llama-server's spinning threads took up to 30 s for an answer that usually took 1 s. Those runs were discarded, so four threads with AVX-512 are not compared.
 - The quiet machine had neither AVX-512 nor the trained models. Its 4- and 5-bit figures predate the unpacking. Up to four cases ran at once on separate cores, so they shared memory bandwidth.
 - Random weights repeat themselves, so drafts from the prompt raised their decode rate through HTTP, for granite's shape by a third or more. The manual's ratios for them use decoding without drafts.
+
+## A Xeon with AMX
+
+llama.cpp's native build uses Intel's matrix unit for Q8_0 and Q6_K, but not for Q5_0. With GCC 12 it ends with SIGILL, which `scripts/build-llama-server.sh` patches: without that, the peer would have lost its best kernels.
+These runs had one thread, each side's best instructions, seeds 41 to 43, and a load average of 55 to 85 on 32 vCPUs. A run on an idle machine failed, because it could not download the models.
+
+| Model, tokens | Prefill | Question | Decode |
+| --- | --- | --- | --- |
+| SmolLM2, 1,200 | 1,254: **2.20** (1.6 to 2.8) | 69: 2.19 (1.5 to 3.1) | 15: 1.77 (1.1 to 2.6) |
+| granite Q5_0, 1,200; only the peer without flash attention, which a first round had shown to be faster | 2,609: 7.26 (6.7 to 12.8) | 135: 3.72 (1.7 to 7.5) | 30: 2.71 (1.4 to 5.8) |
+
+**SmolLM2 misses the aim of 3.5 on this CPU.** That would need 1,430 tokens/s through HTTP, and the backend alone reaches 1,100 to 1,375 without the codec. So we built AMX kernels for the weights and for attention (commit dc17d829, removed by a9add7d6).
+They keep the order of all float operations, but their results were never compared with the scalar ones.
+
+| Prefill of 1,200 tokens without the codec (tokens/s) | AVX-512 | AMX, inputs loaded in place | AMX, inputs copied into blocks |
+| --- | --- | --- | --- |
+| SmolLM2 | 1,147, 1,247; later 1,376, 1,349 | 795, 945 | 1,281, 1,270 |
+| granite Q5_0 | 608, 602 | | 561, 557 |
+| granite Q6_K | 432, 385; later 502, 492 | 319, 255 | 334, 335 |
+
+Each group of 32 columns has its own scales, so every product of 16 x 16 sums goes through memory and then through 48 to 64 vector operations.
+In a C model, that step took 17 to 24 ns with all operands in the L1 cache, which made us expect twice the speed. With a batch's real footprint it took 25 ns at best and 34 on average, and in the backend about 40, as AVX-512 does.
+Scales for 64 or more columns would help, but change every result. No box has this unit.
+
+**Q6_K stays as it is.** Its two scales per group make 16 vector operations where Q5_0 has 12, and it prefills at 0.82 of Q5_0's rate. The only shorter form, in the table of the second round, changes bits and would save at most 8 % of a prefill.

@@ -69,3 +69,23 @@ The snapshots of such a box later [shrank to 60 MiB](memory.md), and its tier wi
 simulations with the profile still had 1,365. A profile now records `max_snapshot_tokens` of a 512 MB box, and the tier has half of that: the 30 MiB chosen above.
 The test of a recurring 1,200-token prefix fails with a third. Snapshots still replace decoded blocks, so the worst case has the same bound; we did not
 measure it again. The highest RSS of 100 real boxes in a peak was 400 MB. The stand-in's context remains 8,192 tokens, because workloads have prompts over 4,096.
+
+## The unused context
+
+**Problem.** Half a second after an answer, an idle box replaces the engine's state with its most used prefix. The tier held only the most used blocks too. So a series of questions on a newer text decoded that text each time, and once had 1.14 times llama-server's speed.
+
+| Option | Verdict |
+| --- | --- |
+| Delay the preload, or prefer the last prompt in it | Not built. It moves the same cost to the most frequent prompt |
+| Give the tier all of the unused context | Not built. A box with 512 MB would always be at its peak |
+| **Give it half, and rank the last prompt's prefix first there** | The backend allocates state by the slice, so this raises no bound. A block that the sequence shares counts as free |
+
+The tier shrinks before each import, prefill step and generated token. llama.cpp's backend allocates its whole context, and gets nothing more.
+
+| | Before | After |
+| --- | --- | --- |
+| `engine-speed --one-box`, SmolLM2, AVX2, one thread, 1,200 tokens, 24 questions on a busy Xeon: ms | 158 (85 to 341) | 110 (77 to 171) |
+| llama-server's time over that | 1.68 (0.8 to 3.1) | 2.36 (1.5 to 3.4) |
+| `default-cache-building`, seed 201: excess TTFT p50 / p95 / p99 | 0.04 / 0.61 / 0.85 | 0.04 / 0.59 / 0.85 |
+
+The two builds ran at the same time on two cores, each alternately with its own llama-server, with its setting without flash attention. We had expected the simulated p99 to fall too.

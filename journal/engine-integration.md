@@ -21,6 +21,8 @@
 - **One checkpoint.** Those 8 tokens are a third of a warm question. So the sequence remembers the unrounded rows of the one slice in which the last truncation fell. From the second question on, a repeated system text costs nothing,
   unless the idle box preloads another conversation in between. With 1.5 s between questions, 3 of 5 kept the checkpoint. Keeping it across imports would let it outlive the provenance and the cache salt of its tokens.
   The node still decides which tokens a prompt may reuse, so the checkpoint adds no timing channel between private and shared text.
+  We looked at this again, and kept it. The stored slices hold only rounded rows, and the tokens after a cut attend to the unrounded ones, so no reader of today's formats can resume inside a slice with the same bits.
+  The cost is 7.5 tokens on average and 15 at most: 0.07 and 0.13 s on the reference box with SmolLM2, or 0.13 and 0.27 s with granite. An idle box could compute them after a preload, which was not built. It would not help fetched state.
 - **Snapshots and decoded blocks share the state's immutable slices,** instead of copying them. Their limits stay in bytes, and so hold twice the tokens.
 - **Our own samplers.** llama.cpp's use the C library's `expf`, an unstable sort and the C++ library's distributions. Ours use the `libm` crate, a total order and BLAKE3's output stream.
 - **The check at load time** has 69 tokens instead of 3 times 128 and imports. It no longer decides anything for our backend, but its digest stays in the fingerprint: a CPU that computes wrongly shares nothing.

@@ -62,3 +62,5 @@ On the other facts, the margin is still -0.021 ± 0.014, so a loss of about 0.3 
 | Non-Latin scripts | 3,581 / **3,611** | 0.0085 | 0.0077 | 0.0082 (0.0054) |
 
 The command gave this file with AVX2 and, apart from the gain, with AVX-512. Granite had no loss, and keeps the calibration of the earlier method.
+
+Non-Latin scripts exceed the aim of 3,600 bytes by 0.3 %, and by 0.8 % in a later run (3,630). We left that: another step size changes the fingerprint, and spends the margin by which recall only just holds.

@@ -81,5 +81,30 @@ Mapping the weights or the records would let the kernel evict them, but a damage
 | Three concurrent fetches that each fill the context | 391 MB | 51 MB |
 | 200 published templates of 1,000 tokens | 391 MB | 51 MB |
 
-The last stage, a preempted prompt during bursts of large requests, had run for six minutes without a kill when this was written. The emulated CPUs compute under two tokens a second, so the context is filled by fetches.
+The last stage, a preempted prompt during bursts of large requests, **never finished, so this run does not cover it**. It interrupted the prompt every minute, and each interruption discarded a batch that took longer. The emulated CPUs compute under two tokens a second, so the context is filled by fetches.
 The mesh's records are those of four boxes, and the case with 70 MB of revisions was not run, so the issue stays open.
+
+## A large mesh's records
+
+Revisions are now blobs on flash, and only the texts in effect and the staged ones are in memory. `--record-mb` had therefore stopped adding any text, and was removed. `python3 -m bench measure mesh-memory` runs stand-in boxes with a real box's allocator settings, and no state. One run each:
+
+| Anonymous memory (MB) | Median box | Largest |
+| --- | --- | --- |
+| 4 members | 2.2 | 2.3 |
+| 600 members, read seven minutes after the start, when the sampled boxes listed all | 3.3 | 4.4 |
+| 4 members, and 200 templates of 6 KB with nine revisions | 7.5 | 7.9 |
+| The same with glibc's default settings | 10.2 | 29.2 |
+| 4 members, and 500 templates of 42 KB, with the default settings | 30.7 | 40.7 |
+
+So a large mesh adds about 7 MB. These runs have no advertisements and few certificates, whose limits are 12 and 16 MiB.
+The virtual machine's box cannot be in such a mesh, because the other members would have to run for a quorum. It got 8 MiB less instead, and 200 templates.
+
+| After; 504 MiB, with decoded blocks in the unused context | Largest anonymous memory | Least available memory |
+| --- | --- | --- |
+| The start, and a grammar | 289 MB | 141 MB |
+| Three concurrent fetches that each fill the context | 389 MB | 44 MB |
+| 200 published templates | 389 MB | 44 MB |
+
+A schema process now has the highest `oom_score_adj`, so the kernel ends it and not the box.
+
+**Still open.** Texts in effect have no limit, and take about 1.4 times their size. A grammar that passed its trial in 24 MiB is then built in the box's own process. `test_known_issue[H21]` publishes 21 MB of texts, and fails because they exceed the 15 MB that a busy box has left.
