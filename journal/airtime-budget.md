@@ -107,10 +107,13 @@ That batch met 200 block transfers, so the fallback overtook it and flooded the 
 | One order: the first 14 minutes of granite's `default-cache`, seed 103, whose burst was traced | 284 | 223 |
 | The same, seeds 1 and 2 | 220, 224 | 213, 219 |
 | One broadcast: `stampede`, seed 101 | 263 | 237 |
-| That, with [the trend kept in memory](bugs/P281-trending-template-displaced.md); seed 2 | | 247; 220 |
+| That, with [the trend kept in memory](bugs/P281-trending-template-displaced.md) | | 247 |
+| Both changes, seed 2 | 260 | 220 |
 
 One build had both changes, but small caches never use the first, and those minutes of granite are dominated by texts. Any change moves the batches' timing, so seed 103 may also have lost its large batch by chance.
 The stampede's margin is thin: two bursts in five minutes cause 400 saves, whose deltas take 64 packets/s and cannot wait.
+
+At `3629c297`, seed 1 of `default-cache` has a p99 of 0.79 at 213 packets/s, and with granite 1.66 at 214. `house-update` [stays at the limit](bugs/P7-mass-restart.md).
 
 ### An edit with 1 GB
 

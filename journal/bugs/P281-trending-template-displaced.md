@@ -16,6 +16,6 @@ Flushing the staged copies first was rejected: with small caches, that costs eac
 | Its bursts of 60 and 300 s: median TTFT | 1.47, 0.99 s | 0.75, 0.73 s |
 | `cold-start`, seed 1, which has many trends: p99 excess; control packets/s | 7.41 s; 221 | 7.38 s; 222 |
 
-The second build also had two changes that act only after an edit or a restart. The p95 stays at 11 s: the first prompts of a burst arrive before any box has computed the template.
+On seed 2, the median fell from 1.82 s at `cc81a242` to 0.80 s. The second build also had two changes that act only after an edit or a restart. The p95 stays at 11 s: the first prompts of a burst arrive before any box has computed the template.
 
 **Test.** `later_blocks_do_not_displace_a_trending_template_from_memory`.

@@ -1,6 +1,7 @@
 # P7: A mass restart exceeds the packet budget
 
-**Open for edits with 1 GB.** One edit of the whole house text has 269 packets/s, and `edits-300` has 367 and 372 (seeds 1 and 2). `day-of-edits`, seed 201, had 315 at `cc81a242`.
+**Open for edits.** With 48 MB, `house-update` is at the limit: seeds 101 and 1 have 254 and 248 packets/s at `3629c297`, and had 235 and 250 at `cc81a242`. Their p99 excess is 6.44 and 7.43 s, and was 5.72 and 7.22.
+Whether seed 101's rise is noise was not traced. With 1 GB, one edit of the whole house text has 269 packets/s, and `edits-300` has 367 and 372 (seeds 1 and 2). `day-of-edits`, seed 201, had 315 at `cc81a242`.
 [The causes, and what to try](../airtime-budget.md#an-edit-with-1-gb). `tests/known_issues/simulator/packet_limit.py` runs `edits-300`.
 
 **Fixed for stampedes and for a large library.** `stampede` had up to 311, and granite's `default-cache` 284. [Both had duplicate work](../airtime-budget.md#bursts-that-no-budget-paced).
