@@ -1,62 +1,96 @@
 # Where the time goes
 
-The main job is a resident's wait for the first token at the morning peak. This table is of 600 boxes under every kind of fault, in one run of `3629c297`. It is not of the full size of 5,000.
+The main job is a resident's wait for the first token at the morning peak: 5,000 boxes in ten zones, at 37,500 prompts an hour, while a fifth of them fail and half of those return.
 
-`faults-default-cache-building`, seed 103, 600 boxes, simulated time.
+**The median and the p99 are within 1.3 times the limit. The slowest 1 % are at 8 times**, because a zone computes a marked text at its first use there, although other zones have it.
 
-| 1,142 answered prompts, seconds | p50 | p90 | p99 | Last |
+## At 5,000 boxes
+
+One simulation of `587caf96`, which took 25 minutes and 44 GB. It had no violation. Another 858 prompts went to boxes that were down. `large-site`, without the faults, was not run; the p99 was 1.49 s before them and 1.37 s after.
+
+`large-site-faults-estate`, seed 201, 5,000 boxes, simulated time.
+
+| 6,034 answered prompts, seconds | p50 | p90 | p99 | Last |
 | --- | --- | --- | --- | --- |
-| TTFT | 0.46 | 0.94 | 6.02 | 11.70 |
-| Ideal cache | 0.27 | 0.48 | 4.76 | 16.65 |
-| Limit: no queue, and the least restoring | 0.35 | 0.72 | 4.76 | 16.65 |
+| TTFT | 0.44 | 0.88 | 1.40 | 21.61 |
+| Ideal cache | 0.26 | 0.46 | 1.12 | 4.77 |
+| Limit: no queue, and the least restoring | 0.34 | 0.71 | 1.14 | 1.64 |
 
 | Mean seconds | Typical (p45 to p55) | Fastest 90 % | Slowest 1 % |
 | --- | --- | --- | --- |
-| **TTFT** | **0.453** | **0.467** | **7.608** |
-| Ideal cache | 0.344 | 0.294 | 6.603 |
-| Limit: no queue, and the least restoring | 0.380 | 0.374 | 6.688 |
-| TTFT / limit | 1.2 | 1.2 | 1.1 |
-| Computing: the user's own text | 0.307 | 0.253 | 0.089 |
+| **TTFT** | **0.441** | **0.442** | **6.686** |
+| Ideal cache | 0.347 | 0.298 | 0.482 |
+| Limit: no queue, and the least restoring | 0.367 | 0.350 | 0.832 |
+| TTFT / limit | 1.2 | 1.3 | 8.0 |
+| Computing: the user's own text | 0.287 | 0.245 | 0.284 |
 | Computing: the first token | 0.100 | 0.100 | 0.100 |
-| Computing: a template's first use in the zone | 0 | 0 | 3.931 |
-| Computing: a template, with no holder worth a transfer | 0 | 0 | 0.953 |
-| Restoring: flash reads that no decoding overlaps | 0.013 | 0.017 | 0.004 |
-| Restoring: decoding | 0.026 | 0.091 | 0.077 |
-| Receiving, and computing meanwhile | 0 | 0 | 0.419 |
-| Waiting for a lookup, and computing meanwhile | 0 | 0 | 0.370 |
-| Waiting for a signed copy, and computing meanwhile | 0 | 0 | 1.424 |
-| Waiting for a holder or its timeout, and computing meanwhile | 0 | 0 | 0.002 |
-| Waiting for the engine: another prompt | 0 | 0 | 0.233 |
-| Waiting for the engine: a step of idle work | 0.007 | 0.006 | 0.006 |
-| Waiting for a quorum read or a newer text | 0 | 0 | 0 |
+| Computing: a template's first use in the zone | 0 | 0 | 5.764 |
+| Computing: a template, with no holder worth a transfer | 0 | 0 | 0.007 |
+| Restoring: flash reads that no decoding overlaps | 0.015 | 0.018 | 0.020 |
+| Restoring: decoding | 0.037 | 0.077 | 0.246 |
+| Receiving, and computing meanwhile | 0 | 0 | 0.019 |
+| Waiting for a lookup, and computing meanwhile | 0 | 0 | 0.042 |
+| Waiting for a signed copy, and computing meanwhile | 0 | 0 | 0.037 |
+| Waiting for a holder or its timeout, and computing meanwhile | 0 | 0 | 0.001 |
+| Waiting for the engine: another prompt | 0.001 | 0.001 | 0.134 |
+| Waiting for the engine: a step of idle work | 0.001 | 0.002 | 0.003 |
+| Waiting for a quorum read or a newer text | 0 | 0 | 0.028 |
 | Waiting for the previous turn or the box's start | 0 | 0 | 0 |
 | Unattributed | 0 | 0 | 0 |
 
 | Slowest 1 %: longest activity | Circumstance | Prompts | Mean TTFT | Limit |
 | --- | --- | --- | --- | --- |
-| Computing: a template's first use in the zone | template with 0 earlier user(s) in the zone | 6 | 8.16 | 8.03 |
-| Waiting for a signed copy, and computing meanwhile | no template, or a common one | 3 | 7.10 | 2.80 |
-| Computing: a template, with no holder worth a transfer | fault: the box has just restarted or resumed | 1 | 6.02 | 16.65 |
-| Waiting for a signed copy, and computing meanwhile | fault: the box has just restarted or resumed | 1 | 6.14 | 6.09 |
-| Receiving, and computing meanwhile | no template, or a common one | 1 | 8.89 | 0.94 |
+| Computing: a template's first use in the zone | template with 0 earlier user(s) in the zone | 36 | 10.00 | 0.62 |
+| Restoring: decoding | no template, or a common one | 10 | 1.47 | 1.16 |
+| Computing: the user's own text | no template, or a common one | 9 | 1.56 | 1.41 |
+| Waiting for the engine: another prompt | no template, or a common one | 2 | 3.88 | 0.78 |
+| Receiving, and computing meanwhile | template with 1 earlier user(s) in the zone | 1 | 1.58 | 0.36 |
+| Computing: the user's own text | template with 1 earlier user(s) in the zone | 1 | 1.59 | 1.45 |
+| Waiting for a quorum read or a newer text | fault: the box has just restarted or resumed | 1 | 2.00 | 0.26 |
+| Waiting for a lookup, and computing meanwhile | fault: the box has just restarted or resumed | 1 | 6.22 | 0.55 |
 
 | Phase, seconds | Boxes | 50 % | 90 % | Last | Unfinished | Limit | Counted as |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| Joining: knows every member | 600 | 186 | 198 | 211 | 0 | 150 | until the zone's last box is installed |
-| Publication: has the text | 600 | 1.9 | 2.3 | 3.2 | 0 | 0.18 | the text at the highest link rate, once for each radio of a collision domain |
-| Publication: its state is on flash | 600 | 17.5 | 18.0 | 18.9 | 0 | 10.8 | that, and the prefill of the whole text |
-| Copying: has 90 % of the zone's library on flash | 600 | 5,999 | 6,204 | 9,213 | 0 | 5,550 | computing each block as soon as any box of the zone has it |
-| Restart: is current | 120 | 259 | none | 599 | 13 | none | one round trip to a quorum, which is not measured |
-| Restart: serves 90 % of its earlier blocks | 120 | none | none | 28.6 | 80 | 1,311 | reading the blocks that survived, and computing the others |
+| Joining: knows every member | 5,000 | 145 | 156 | 203 | 0 | 125 | until the zone's last box is installed |
+| Publication: has the text | 5,000 | 5.4 | 6.0 | 7.4 | 0 | 0.18 | the text at the highest link rate, once for each radio of a collision domain |
+| Publication: its state is on flash | 5,000 | 21.0 | 21.7 | 42.5 | 0 | 10.8 | that, and the prefill of the whole text |
+| Copying: has 90 % of the zone's library on flash | 5,000 | 7,873 | 8,573 | 12,102 | 48 | 7,914 | computing each block as soon as any box of the zone has it |
+| Restart: is current | 495 | 228 | none | 231 | 246 | none | one round trip to a quorum, which is not measured |
+| Restart: serves 90 % of its earlier blocks | 495 | 29.3 | 30.5 | 31.4 | 0 | 26.6 | reading the blocks that survived, and computing the others |
 
 | Phase | Box time up to the 90 % | Channel busy | The last 10 %, against the others |
 | --- | --- | --- | --- |
-| Joining: knows every member | waiting for the installer 80 %; waiting for member records 20 % | 37.7 % | waiting for member records +17.4 s |
-| Publication: has the text | waiting for the text 100 % | 8.4 % | waiting for the text +0.59 s |
-| Publication: its state is on flash | computing 61 %; waiting for the engine or the write 28 %; waiting for the text 11 % | 4.5 % | waiting for the text +0.59 s |
-| Copying: has 90 % of the zone's library on flash | waiting for the airtime budget 65 %; computing 20 %; no demand known 13 %; random delay or backoff 2 % | 1.6 % | waiting for the airtime budget +1,138 s |
-| Restart: is current | waiting for a quorum read 61 %; computing 39 %; answering 1 % | 4.3 % | waiting for a quorum read +209 s; computing +123 s |
-| Restart: serves 90 % of its earlier blocks | computing 65 %; waiting for the airtime budget 20 %; no demand known 7 %; on disk 4 %; waiting for the engine 2 %; answering 1 % | 3.5 % | computing +403 s; waiting for the airtime budget +124 s; no demand known +45.8 s; 42.6 times the work |
+| Joining: knows every member | waiting for the installer 86 %; waiting for member records 14 % | 35.3 % | waiting for member records +16.4 s |
+| Publication: has the text | waiting for the text 100 % | 2.4 % | waiting for the text +1.4 s |
+| Publication: its state is on flash | computing 52 %; waiting for the text 24 %; waiting for the engine or the write 24 % | 4.2 % | waiting for the text +1.3 s; answering +0.54 s |
+| Copying: has 90 % of the zone's library on flash | no demand known 39 %; waiting for the airtime budget 39 %; computing 16 %; random delay or backoff 5 % | 1.1 % | waiting for the airtime budget +2,365 s |
+| Restart: is current | waiting for a quorum read 92 %; computing 7 % | 1.5 % | waiting for a quorum read +98.4 s |
+| Restart: serves 90 % of its earlier blocks | on disk 99 %; answering 1 % | 2.5 % | on disk +1.5 s; answering +0.46 s |
+
+"None" at 90 % means that fewer boxes had finished when the run ended, about 600 s into the peak.
+
+## The distance from the limit, and what stands in the way
+
+| Row | Times the limit | What stands in the way, and the measurement |
+| --- | --- | --- |
+| Typical prompt | 1.2 | The engine: 0.39 of 0.44 s compute the user's text and the first token. Waiting is 0.002 s |
+| p99 | 1.2 | Long user texts, and the decoding of long templates: 20 of the slowest 61 prompts, at about 1.5 s. The site fetched only 280 of 7.6 million tokens at the peak |
+| Slowest 1 % | **8.0** | More work. 36 of the 61 are a template's first use in their zone, and take 10.0 s against 0.62. Each of these templates had at least 7 earlier users elsewhere in the site. Faults explain two prompts, and queues two |
+| Last prompt | **13** | The same |
+| Joining | 1.25; the last 1.6 | The installer takes 125 of 156 s. The last boxes then wait for records, on a channel that is 35 % busy |
+| A publication's text | **33** | Coordination: the channel is 2.4 % busy. One building of 600 needs 2.3 s, or 13 times the limit. The rest is between zones, whose cables take 200 ms instead of 2 ms [in the history](large-simulations.md), so 6.0 s is pessimistic. The steps were not timed separately |
+| Its state | **2.0** | 10.6 s of prefill, after the text's 4.9 s, and the 5 s for which a write waits for further edits. Prompts can use the state before that write |
+| Copying | 1.08; the last 1.5 | Demand: a zone learns of a template only at its first use there, which this limit accepts. Computing takes only 1,280 s. The last 10 % wait 2,365 s longer for the airtime budget, on a channel that is 1.1 % busy, and 48 had not finished at the end |
+| Current after a restart | Not measured | On purpose: without a request, a box reads the quorum [at a random time](quorum-reads.md) within 500 s. A request starts the read at once: 21 prompts were delayed by one, for at most 1.7 s |
+| Serving after a restart | 1.15 | The card: every block is read before it is announced. The box's own prompts do not wait for that |
+
+So the only row that costs residents much is the first use in a zone. If those 36 prompts ran at their limit, the p99 would be 1.27 s instead of 1.40 (calculated), and only 4 prompts instead of 40 would take over 2 s.
+They are 0.6 % of the prompts. Above 1 %, as with a larger library or a shorter history, they become the p99.
+
+No tuning reaches that. A marked text is shared [with its building](../docs/clients.md), and the limit assumes that it is shared with the site. That would change what a mark promises, and only the operator's log crosses zones, so it was not built.
+An operator can already publish a common template, which then reaches every zone.
+
+`score` gives this run a p99 excess of 0.92 s. It counts one failure: a box was killed 12 s into a prompt that another had interrupted, and the model, which never preempts, expected it to have ended.
 
 ## Hard cases at 600 boxes
 
@@ -78,7 +112,7 @@ In `edits-300`, an edit's text reaches 90 % of the boxes in 2.2 s, but its state
 ## Method
 
 ```sh
-python3 -m bench workloads generate runs/workloads --seed 103
+python3 -m bench workloads generate runs/workloads --seed 201
 target/release/kvmesh-lab simulate runs/workloads/large-site-faults-estate.jsonl \
     --engine-profile bench/profiles/smollm2-135m.json --output-directory runs/site
 python3 -m bench workloads breakdown runs/site

@@ -15,7 +15,7 @@ use crate::workload::Topology;
 
 /// Of the tokens. New templates keep appearing, so a node never has all of them.
 const USEFUL_CACHE_SHARE: f64 = 0.9;
-/// A template with one user may not be copied. That user and the rendezvous boxes are fewer.
+/// More than a template's first user and its verifiers, so that only copied blocks count.
 const MIN_LIBRARY_HOLDER_COUNT: usize = 5;
 /// The downloads that one radio of a building hears. See journal/rollout-distribution.md.
 const BUILDING_DOMAIN_SIZE: usize = 26;
