@@ -17,20 +17,23 @@ Among 600 boxes, a revocation reached sides of 2 to 300 boxes within 33 s in all
 
 A limit remains if the change connects only two isolated boxes of 600. Neither is told, so to meet within a minute each must ask five members a second without end. Fifty isolated boxes would then exceed the building's 250 packets/s.
 
-## Open: five round trips
+## Fixed: five round trips
 
-**Cause.** A joining box needs an identification, a handshake, a comparison, a listing and a download. Over six hops that each lose 24 %, one round trip in 27 succeeds.
+**Cause.** A joining box needed an identification, a handshake, a comparison, a listing and a download. Over six hops that each lose 24 %, one round trip in 27 succeeds.
 
-**Tried.** The response to its handshake carries the revocations, or from about four on their IDs. That leaves two round trips.
-It is not merged: together with [fewer size thresholds](../control-plane-size.md), it failed `staggered_boots_with_dead_boxes_cause_few_path_discoveries` in three of five builds. In each, a neighbor's catalog lacked the block of the box that boots last, at the join address.
-That was not traced. The test has no revocation, so the handshake's change sends nothing there; the thresholds and the tree's shorter messages remain as causes, at least of its timing.
-The change is a hook in `sessions/handshake.rs`: if an initiator asks for the credential, the directory's one-way `Introduce` rides in the response, with the box's own record.
+**Fix.** An initiation that asks for the credential carries no request, so its response has room for `Introduce`: the box's own record and its revocations. That leaves two round trips.
+From about four revocations on it has their IDs, which takes one more, and from about 60 on nothing. Either way they precede the member list.
 
-The worst delay in seconds of six joining boxes among 100, as the range over seeds 1 to 6. The cases are variants of the known issue's.
+**Tests.** `joining_box_gets_a_few_revocations_in_its_handshake_before_the_member_list`, `joining_box_gets_a_page_of_revocations_with_one_request_before_the_member_list`, and the saved case `first-joins-over-slow-and-lossy-links`.
+That is the known issue's case without its power cut. Over seeds 1 to 6, its worst delay fell from between 26.5 and 61.5 s to between 18.5 and 44.5 s. Two of the seeds became slower, by 1.5 and 10 s.
+
+**Wrong suspect.** A first version was lost because `staggered_boots_with_dead_boxes_cause_few_path_discoveries` failed beside it. The cause was [the ring's threshold](../control-plane-size.md#size-thresholds), which it was combined with.
+
+**Earlier trials.** The worst delay in seconds of six joining boxes among 100, as the range over seeds 1 to 6. The cases are variants of the known issue's.
 
 | Version | 0.5 Mbps, no power cut | 5 Mbps, power cut |
 | --- | --- | --- |
-| As merged | 23 to 56 | 11 to 18 |
+| Five round trips | 23 to 56 | 11 to 18 |
 | Revocations in the handshake | 9 to 48 | 10 to 18 |
 | Also four copies a second, until a response | 9 to 16 | 6 to 11 |
 | Also copies for three of every six attempts, without the search's requests | 20 to 33 | 7 to 12 |
@@ -71,5 +74,9 @@ So I limited each box's requests once a response was late. All rows have the han
 
 Only slower summaries end the collapse, and they break the catalogs' 30 s in meshes that do not collapse. The joining box serves nobody meanwhile, so no limit was kept.
 A limit that tells a collapse from a busy channel within ten seconds would be needed. The relays' drops show it, but a box does not see its radio's queue.
+
+**It is no physical limit.** Two round trips are four packets of under 1.5 KB together. At one success in 27, they take about 54 attempts and 20 KB, which is a third of a second at 0.5 Mbps.
+The relays' queues, which the other boxes fill, are what delays them. With the handshake's revocations the known issue still takes 192 s, and `join-path-loses-95-percent`, in which 62 boxes join, 108 s.
+An idle path that loses 97.5 % is within the deadline for at least 95 of 100 joins. Wi-Fi's voice category could take a join past those queues, but the link model has one queue per link, so that was not built.
 
 **Test.** `test_known_issue[S28]`.
