@@ -1,6 +1,6 @@
 # The size of the control plane
 
-**Aim.** Fewer lines than 0.7.0. **It is not met:** without tests and new features, the control plane is 29 % larger.
+**Aim.** Fewer lines than 0.7.0. **It is not met:** without tests and new features, the control plane is 30 % larger: 31,600 product lines against 24,318. The tables are from 170 lines earlier.
 
 ## Method
 
@@ -19,17 +19,17 @@ All `.rs` files under `src/` of `kvmesh-net`, `-control`, `-log` and `-records`.
 
 Product lines by the subject of each file:
 
-| Subject | 0.7.0 | Now | Difference |
-| --- | --- | --- | --- |
-| The log: entries, register, sync machine, blobs, segments | 0 | 5,492 | +5,492 |
-| Freshness, guards, the quorum and the operator's steps | 2,283 | 3,483 | +1,200 |
-| Templates and their history | 769 | 1,326 | +557 |
-| Readers of old records | 98 | 548 | +450 |
-| Names | 1,641 | 1,987 | +346 |
-| Transport, congestion and neighbors | 8,993 | 9,218 | +225 |
-| Links, joins, comparisons and the gate | 5,761 | 5,648 | -113 |
-| The tree | 1,718 | 1,566 | -152 |
-| Records | 3,055 | 2,172 | -883 |
+| Subject | 0.7.0 | Now | Difference | What requires it |
+| --- | --- | --- | --- | --- |
+| The log: entries, register, sync machine, blobs, segments | 0 | 5,492 | +5,492 | [L39](bugs/L39-edit-on-blank-cards.md) and [L40](bugs/L40-names-on-old-backups.md) need entries with parents. Texts on flash ([H21](bugs/H21-memory-with-f16.md)) need blobs that arrive apart from their entries, may be unreadable, and resume from another holder |
+| Freshness, guards, the quorum and the operator's steps | 2,283 | 3,483 | +1,200 | A fixed quorum must be filled, handed over and recovered. The check that it replaced had no set to maintain |
+| Templates and their history | 769 | 1,326 | +557 | Concurrent values stay stored and flagged, and a rollback must choose among them |
+| Readers of old records | 98 | 548 | +450 | Every stored file of 0.4.0 to 0.7.0 opens, and is now converted |
+| Names | 1,641 | 1,987 | +346 | They outlive a revocation ([L52](bugs/L52-revocation-deletes-names.md)), within a quota that all replicas apply alike |
+| Transport, congestion and neighbors | 8,993 | 9,218 | +225 | The design keeps them. Version negotiation and idempotent handshakes are new |
+| Links, joins, comparisons and the gate | 5,761 | 5,648 | -113 | The design keeps the comparison, the ring and the search |
+| The tree | 1,718 | 1,566 | -152 | The design keeps it |
+| Records | 3,055 | 2,172 | -883 | Members, revocations and advertisements |
 
 ## Why the estimate was wrong
 
@@ -43,26 +43,34 @@ the tree cut a cold start [from 179 to 53 packets/s](record-broadcast.md), and t
 ## What was deleted
 
 The rebuilding of closures and their set of records, which is less than [the roster](roster.md) added.
-The sizes in the tree's announcements, its second chunk message and five size thresholds would save about 80 lines more. That change is [not merged](bugs/S28-late-revocations.md#open-five-round-trips).
+Four size thresholds and two functions without a caller went later, which is 30 lines. The sizes in the tree's announcements and its second chunk message would save about 50 more.
 
-A search for repeated runs of six lines found one identical pair in the four crates, a list of parameters. The other 44 pairs match only in shape, and the largest are lists of constants.
-A search for public items without a caller outside the tests found four.
+A search for repeated runs of six lines found one identical pair in the four crates, a list of parameters. The other 46 pairs match only in shape, and the largest are lists of constants.
+Three public functions remain that only tests call: `catch_up`, `count_periodic_packets` and `iter_datagram_packets`.
 
 ## Size thresholds
 
-Each was switched off for the simulated mesh tests: the first two rows together for all 289, and the others alone for the 238 fast ones.
+These rules now apply at every size. With them, all 280 simulated mesh tests pass, and the staggered boot of 200 boxes has the same count of floods as before.
 
-| Rule that began at 200 boxes, or as stated | Tests that failed | Result |
-| --- | --- | --- |
-| The ring's rate, and its yielding to congestion; the sweep after a silent start; the pacing of urgent downloads; the address search (26) | 0 | Removable. 300 fuzz seeds passed without them |
-| The delay of a successor's first sync; batches of pings | 1; 0 | Kept. The second serves only 802.11s among hundreds of boxes |
-| The circuit breaker | 1 | Kept |
-| Expecting congestion after a start | 2 | Kept |
-| The tree | 4 | Kept. A flood is faster than a batch |
-| The pacing of first contacts | 0 | Kept, because it would delay a small mesh's first read. That delay was not measured |
-| Six peers in the first round of a search (up to 9) | 0 | Kept: three boxes that missed one revocation could [draw only each other](sync.md) |
+- The sweep after a silent start.
+- The pacing of a revocation's download.
+- The search after an address change.
+- The batches of pings.
 
-The other uses of 25 tell a box that has yet to download the member list from one that has. The summaries' dense attempts also end at 25 boxes, and were not tried.
+Each other threshold was switched off, so that a small mesh followed the rule of a large one:
+
+| Rule that begins at 200 boxes, or as stated | Measurement without the threshold |
+| --- | --- |
+| The pacing of first contacts | A renumbered small mesh forms again after 107 s, of the 90 s that `join_address_is_enough_to_form_the_mesh_again` allows |
+| Expecting congestion after a start | Three boxes are no neighbors after 5 s (`three_boxes_become_neighbors_within_seconds`) |
+| The circuit breaker | Among 20 boxes, `box_that_probes_for_neighbors_is_offered_a_recent_revocation` fails |
+| The tree | A burst of records misses its 30 s (`burst_of_records_is_batched_on_distant_links`). An earlier trial failed four tests |
+| The ring's rate, and its yielding to congestion | All mesh tests pass. But the mesh of 200 forms with another timing, and in `staggered_boots_with_dead_boxes_cause_few_path_discoveries` one catalog then lacks the block of the corner box that boots last. That box probably needs most of its 30 s for one path discovery per distant neighbor; it was not traced |
+| The delay of a successor's first sync | One test fails, but only its precondition: a slow group gets a text that it must lack. So no measurement forbids the removal |
+| Six peers in the first round of a search (up to 9) | No test fails. Kept by reasoning: three boxes that missed one revocation could [draw only each other](sync.md) |
+| The summaries' dense attempts (up to 25) | In a larger mesh they gave [261 packets/s instead of 174](bugs/P96-dense-attempts-flood.md). A small one needs them for [P53](bugs/P53-sudden-heavy-loss.md) |
+
+The other uses of 25 tell a box that has yet to download the member list from one that has.
 
 ## What could still go
 

@@ -24,6 +24,7 @@ RUST_TESTS = {
 }
 CASES = {
     "H21": "engine/memory_of_a_small_machine.py",
+    "H264": "simulator/power_cut_after_first_joins.hwmp.case.jsonl",
     "H44": "simulator/staggered_power_cut.py",
     "S28": "simulator/slow_lossy_join.case.jsonl",
     "P7": "simulator/packet_limit.py",
@@ -41,7 +42,8 @@ class BrokenPromiseError(Exception):
 
 def create_command(case_path: Path) -> list[str | Path]:
     if case_path.suffix == ".jsonl":
-        return [BINARY_DIRECTORY / "kvmesh-lab", "fuzz", "--case", case_path]
+        routing = "hwmp" if ".hwmp" in case_path.suffixes else "free"
+        return [BINARY_DIRECTORY / "kvmesh-lab", "fuzz", "--routing", routing, "--case", case_path]
     return [sys.executable, case_path]
 
 
