@@ -25,7 +25,7 @@ A limit remains if the change connects only two isolated boxes of 600. Neither i
 From about four revocations on it has their IDs, which takes one more, and from about 60 on nothing. Either way they precede the member list.
 
 **Tests.** `joining_box_gets_a_few_revocations_in_its_handshake_before_the_member_list`, `joining_box_gets_a_page_of_revocations_with_one_request_before_the_member_list`, and the saved case `first-joins-over-slow-and-lossy-links`.
-That is the known issue's case without its power cut. Over seeds 1 to 6, its worst delay fell from between 26.5 and 61.5 s to between 18.5 and 44.5 s. Two of the seeds became slower, by 1.5 and 10 s.
+That is the known issue's case without its power cut. Over seeds 1 to 6, its worst delay fell from between 26.5 and 61.5 s to between 18.5 and 47.5 s, and the mean from 39 to 32 s. Three seeds became slower, by 3.5 to 19 s. The builds differ in other changes too.
 
 **Wrong suspect.** A first version was lost because `staggered_boots_with_dead_boxes_cause_few_path_discoveries` failed beside it. The cause was [the ring's threshold](../control-plane-size.md#size-thresholds), which it was combined with.
 
@@ -76,7 +76,7 @@ Only slower summaries end the collapse, and they break the catalogs' 30 s in mes
 A limit that tells a collapse from a busy channel within ten seconds would be needed. The relays' drops show it, but a box does not see its radio's queue.
 
 **It is no physical limit.** Two round trips are four packets of under 1.5 KB together. At one success in 27, they take about 54 attempts and 20 KB, which is a third of a second at 0.5 Mbps.
-The relays' queues, which the other boxes fill, are what delays them. With the handshake's revocations the known issue still takes 192 s, and `join-path-loses-95-percent`, in which 62 boxes join, 108 s.
+The relays' queues, which the other boxes fill, are what delays them. With the handshake's revocations the known issue still takes 193 s, and `join-path-loses-95-percent`, in which 62 boxes join, 108 s.
 An idle path that loses 97.5 % is within the deadline for at least 95 of 100 joins. Wi-Fi's voice category could take a join past those queues, but the link model has one queue per link, so that was not built.
 
 **Test.** `test_known_issue[S28]`.
