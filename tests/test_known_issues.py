@@ -30,7 +30,7 @@ CASES = {
     "P7": "simulator/packet_limit.py",
     "P267": "simulator/rollout_on_slow_links.case.jsonl",
     "P54": "../../crates/kvmesh-lab/tests/large_regressions/joining-boxes-resume-behind-slow-relays.case.jsonl",
-    "P43": "../../crates/kvmesh-lab/tests/large_regressions/one-relay-serves-many-slow-boxes.case.jsonl",
+    "P43": "simulator/slow_relay.case.jsonl",
 }
 FIXED_CASES = {
     "W50": "records/running_group_outdated_text.py",

@@ -26,4 +26,7 @@ A separate radio queue for summaries was not tried, because neither the transpor
 
 `downloads-starve-the-relays-of-a-slow-half` took 33 s on one build, and 17 and 22 s on two shortly before it. That run was not traced, so it may have another cause.
 
-**Test.** The saved case, which fails only with some timings.
+On `3629c297` the saved case took 27.2 s, and 45.2 and 30.1 s with its events shifted by 13 and 47 ms.
+`restart-of-a-third-on-slow-and-lossy-links`, which had a late catalog on an earlier build, took 24.4 s shortly before that commit, without a fix for it.
+
+**Test.** `test_known_issue[P43]` is the copy with 13 ms. Any change of the protocol moves its timing.
