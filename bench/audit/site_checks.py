@@ -10,7 +10,7 @@ from bench.audit.file_checks import check_files
 from bench.audit.findings import Findings
 from bench.audit.operator import SPREAD_LIMIT_S
 from bench.audit.packet_checks import check_packets, check_socket_calls
-from bench.audit.record import GATEWAY_COUNT, NEVER, PARTITION_ACTIONS, STOPPING_ACTIONS, Exchange, Record, TraceEvent
+from bench.audit.record import GATEWAY_COUNT, NEVER, PARTITION_ACTIONS, STOPPING_ACTIONS, Exchange, Record, Trace
 from bench.audit.relay import read_packets
 from bench.audit.site_load import Revision, SiteHistory
 from bench.audit.stand_in import TOOL_TOKEN, encode_messages, encode_text, generate_answer
@@ -26,6 +26,8 @@ MIN_NOTICED_PAUSE_S = 2.0
 QUORUM_READ_LIMIT_S = 10.0
 # Each node has one client, whose longest prompt takes about 5 s.
 MAX_QUEUE_DURATION_S = 10.0
+BLOCK_TOKEN_COUNT = 256
+NAME_BLOCK_COUNT = 2
 OUTAGE_ACTIONS = STOPPING_ACTIONS | {"pause"}
 
 
@@ -179,13 +181,27 @@ def check_history(record: Record, history: SiteHistory) -> Findings:
     return findings
 
 
-def is_removal_for_withdrawal(history: SiteHistory, node: int, event: TraceEvent) -> bool:
-    """An author removes the blocks of a name that it withdraws, once its queued prompts have ended."""
-    return event["event"] == "block_removed" and any(
-        text.withdrawal_started_at < event["unix_time_s"] < text.withdrawal_confirmed_at + MAX_QUEUE_DURATION_S
-        for text in history.named_texts
-        if text.author == node
-    )
+def excuse_withdrawn_blocks(history: SiteHistory, node: int, trace: Trace) -> Trace:
+    """Return trace with the removals of a withdrawn name's blocks on its author as removals that need no cause.
+
+    A name has one full block and a partial one, which tells them from the longer published text's.
+    """
+    ids = [event["id"] for event in trace if event["event"] == "block_saved" and event["id"]["scope"] == "shared"]
+    name_keys = {block["key"] for block in ids if block["index"] < NAME_BLOCK_COUNT}
+    for block in ids:
+        if block["index"] == 1 and block["token_count"] == BLOCK_TOKEN_COUNT:
+            name_keys -= {block["key"], block["parent"]}
+    events = [dict(event) for event in trace]
+    for text in (text for text in history.named_texts if text.author == node):
+        removals = [
+            event
+            for event in events
+            if event["event"] == "block_removed" and event["key"] in name_keys
+            if text.withdrawal_started_at < event["unix_time_s"] < text.withdrawal_confirmed_at + MAX_QUEUE_DURATION_S
+        ]
+        for event in removals[:NAME_BLOCK_COUNT]:
+            event["event"] = "staged_block_removed"
+    return events
 
 
 def check_site(record: Record, history: SiteHistory) -> Findings:
@@ -193,8 +209,7 @@ def check_site(record: Record, history: SiteHistory) -> Findings:
     traces = [read_trace(directory) for directory in record.node_directories]
     check_traces(record, traces, findings)
     for node, trace in enumerate(traces):
-        events = [event for event in trace if not is_removal_for_withdrawal(history, node, event)]
-        check_removals(record, node, events, findings)
+        check_removals(record, node, excuse_withdrawn_blocks(history, node, trace), findings)
     for check in (check_packets, check_socket_calls, check_changes, check_files):
         check(record, findings)
     for pair in {(source, destination) for source, destination, _ in read_packets(record.capture_path.read_bytes())}:
