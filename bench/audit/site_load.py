@@ -4,6 +4,7 @@ import json
 import random
 import subprocess
 import time
+from collections import Counter
 from contextlib import ExitStack
 from dataclasses import dataclass, field
 from typing import Any
@@ -20,6 +21,8 @@ PROFILE_NAME = "voice"
 TOOL_COUNT = 4
 # Clients request the names from the last few, whether or not they are withdrawn.
 RECENT_NAME_COUNT = 6
+# The limit of one box.
+MAX_NAME_COUNT = 8
 
 
 @dataclass
@@ -167,7 +170,11 @@ class SiteLoad:
     def run_residents(self, deadline: float) -> None:
         rng, named_texts = random.Random(f"{self.seed} residents"), self.history.named_texts
         while time.time() < deadline:
-            author = rng.choice([index for index in range(len(self.nodes)) if index not in self.nodes_to_revoke])
+            counts = Counter(text.author for text in named_texts if text.withdrawal_started_at == NEVER)
+            members = (index for index in range(len(self.nodes)) if index not in self.nodes_to_revoke)
+            if not (authors := [index for index in members if counts[index] < MAX_NAME_COUNT]):
+                return
+            author = rng.choice(authors)
             named_text = NamedText(author, f"recipe{len(named_texts)} {create_text(rng, 300)}")
             path = self.operator.write_text("recipes", named_text.text)
             named_text.name = self.run_resident_command(author, "name", path, "--yes")["name"]
