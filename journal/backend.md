@@ -127,8 +127,10 @@ These runs had one thread, each side's best instructions, seeds 41 to 43, and a 
 | --- | --- | --- | --- |
 | SmolLM2, 1,200 | 1,254: **2.20** (1.6 to 2.8) | 69: 2.19 (1.5 to 3.1) | 15: 1.77 (1.1 to 2.6) |
 | granite Q5_0, 1,200; only the peer without flash attention, which a first round had shown to be faster | 2,609: 7.26 (6.7 to 12.8) | 135: 3.72 (1.7 to 7.5) | 30: 2.71 (1.4 to 5.8) |
+| SmolLM2, 4,000; only the peer with flash attention, which is slow for questions and decoding | 11,616: **2.78** (2.5 to 3.9) | | |
+| granite Q6_K, 1,200; another job shared the core at the end | 6,408: **2.06** (1.5 to 2.4) | 199: 2.47 (1.1 to 5.9) | 48: 2.26 (1.4 to 3.7) |
 
-**SmolLM2 misses the aim of 3.5 on this CPU.** That would need 1,430 tokens/s through HTTP, and the backend alone reaches 1,100 to 1,375 without the codec. So we built AMX kernels for the weights and for attention (commit dc17d829, removed by a9add7d6).
+**SmolLM2 misses the aim of 3.5 on this CPU.** At 1,200 tokens that would need 1,430 tokens/s through HTTP, and the backend alone reaches 1,100 to 1,375 without the codec. So we built AMX kernels for the weights and for attention (commit dc17d829, removed by a9add7d6).
 They keep the order of all float operations, but their results were never compared with the scalar ones.
 
 | Prefill of 1,200 tokens without the codec (tokens/s) | AVX-512 | AMX, inputs loaded in place | AMX, inputs copied into blocks |
