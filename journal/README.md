@@ -134,6 +134,7 @@ Each file records one design decision: the problem, every option with its number
 - [Making the checker's verdicts and the baselines' figures mean something](checker-and-baselines.md)
 - [Reviewing the checks and the simulator](checker-review.md)
 - [The second fuzzer, planted bugs, and the soak](fuzzer-and-soak.md)
+- [The fuzz campaign after 0.7.0](fuzz-campaign-after-0.7.0.md)
 - [Fuzzing inputs, and their limits](input-fuzzing.md)
 - [A compatibility test that notices every file](compatibility-fixture.md)
 - [The deadlines of four large cases and seed 2028](large-case-deadlines.md)
