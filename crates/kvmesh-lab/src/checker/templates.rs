@@ -270,13 +270,13 @@ pub(super) fn get_template_wait_end_s(run: &Run, prompt: &PromptEvidence) -> f64
     let is_pending = |version: &TemplateVersion| {
         version.submitted_s <= end_s && prompt.sent_s <= version.confirmed_s + MAX_PENDING_EDIT_S
     };
+    let recent_period = prompt.sent_s - MAX_UNNOTICED_OUTAGE_S..end_s;
     let max_wait_s =
         if versions.iter().any(is_pending) || may_lack_texts(run, prompt.node, prompt.sent_s) {
             MAX_TEMPLATE_WAIT_S
-        } else if run.timeline.was_separated(
-            prompt.node,
-            &(prompt.sent_s - MAX_UNNOTICED_OUTAGE_S..end_s),
-        ) {
+        } else if run.timeline.was_separated(prompt.node, &recent_period)
+            || run.timeline.was_revoked(prompt.node, &recent_period)
+        {
             MAX_OUTAGE_WAIT_S
         } else {
             0.0

@@ -147,6 +147,10 @@ impl Timeline {
             })
     }
 
+    pub fn was_revoked(&self, node: usize, period: &Range<f64>) -> bool {
+        self.nodes[node].revoked.overlaps(period)
+    }
+
     /// The periods from a kill or power-off of `node` to its next start.
     pub fn get_stops(&self, node: usize) -> &[Range<f64>] {
         &self.nodes[node].stopped
