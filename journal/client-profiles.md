@@ -102,10 +102,54 @@ A proxy adds a seed, because the llama.cpp integration samples at 0.7. Devices a
 
 The warning of `template publish` without a profile assumes 4,800 tokens for Home Assistant and 6,500 for Open WebUI. Letting boxes report their longest prompt would be exact, but would reveal a flat's devices.
 
+## Tools with a home's names
+
+The worst first command computed 723 tokens, against a goal of 650. Alignment to 16 tokens was not the cause:
+
+| Part, with llama.cpp's integration | Tokens | Can it be prepared? |
+| --- | --- | --- |
+| The list's tool, whose only private part is an `enum` with the list's name | 159 | Up to that name |
+| The calendar's tool, likewise | 117, of which 17 were reused | Only if it is the first such tool |
+| The chat template's instructions for calls | 79 | No: they follow the last tool |
+| The 13 devices | 211 | No |
+| The client's last paragraph, with the room in its second line | 158 | No: it follows the devices, and only a leading paragraph is public |
+| The command and the roles | 16 | No |
+
+So a profile now has such a tool with an empty `enum`, if two homes sent the rest of it. It matches any values, and is ordered after the other public tools, largest first. A default name that two homes have in common is no longer published.
+This widens "equals exactly" a second time, after [P204](bugs/P204-enum-order.md). Calls are still validated against the request's own tools, and the blocks are private ones that every box prepares.
+
+| Rendering of that tool | Computed tokens | Correct calls of 384: Ollama; llama.cpp |
+| --- | --- | --- |
+| No profile: the client's own order | all after the house text | 121; 104 |
+| Private, as before | 576 to 723 | 128; 117 |
+| Every key on the path to the `enum` last, also among the parameters | 575 to 597 | 130; 109 |
+| **The same, but the parameters keep their order** | 608 to 632 | 128; 115 |
+
+I first shipped the third row. With `status` before the list's name, "Add milk to the list" became a query for completed items in two homes, and llama.cpp lost eight calls (-4.4 to 0.0 points). Most changed answers were of unrelated commands, so part of that is noise, and the fourth row was chosen on these homes.
+Its difference from the client's order is +1.8 points (-3.1 to 7.0) with Ollama, and +2.9 (-2.9 to 9.1) with llama.cpp. The second and fourth rows reran only the 16 homes that have such a tool.
+**The gains of 6.5 and 8.6 points above did not reproduce,** even with the earlier rendering, on the same homes. I did not find the cause; the earlier run's house text is not recorded.
+
+The waits were measured again with dev builds, at a load average of 60 to 90:
+
+| Waits at 43 tokens/s (s) | Ollama | llama.cpp |
+| --- | --- | --- |
+| First command, six homes, each on a just restarted box | 15.8 to 16.7 | 16.4 to 17.8 |
+| Ten homes with random tools: ninth; slowest | 24.4; 25.8 | 28.5; 32.1 |
+| Two of them with Home Assistant 2026.12.4 | 34.5, 26.1 | 35.7, 26.7 |
+| With the third row's rendering, and six boxes on two cores: first command | 15.3, 16.2, 19.3 | 17.4, **22.9, 22.0** |
+| Another room | 4.9, 3.7, 3.8 | 4.4, **6.4, 9.9** |
+| One more device | 9.6, 13.7, 8.1 | 10.9, 9.4, 6.3 |
+| After a staged edit | 1.2, 0.7, 0.9 | 1.6, 2.2, 1.8 |
+| Open WebUI's first call; its first text | 3.0 to 4.3; 4.5 to 6.3 | |
+
+- During the bold runs, three other boxes prepared their profiles on the same two cores, and a build began. The prefill then stayed below its limit: 128 tokens took 9.9 s.
+- Three of Ollama's six first commands ended with a 400, for broken JSON or a value outside an `enum`. Their token counts are unknown.
+- Eight answers of the first three rows were compared with those of a box without a cache, and all were equal.
+
 ## What is left
 
 - An edit of the house text recomputes every profile, which takes 11 minutes for both clients at 43 tokens/s.
-- A private tool, such as a list's, is computed whole, although most of its text is equal in every home. That is about 150 tokens each.
+- Only a request's first tool with private names is prepared. The calendar's, after a list's, costs 115 tokens.
 - `kvmesh-lab fuzz --clients` edits the profile under faults, but not its template.
 - A chat template that refuses a second system message gets the joined text before its tools, and gains little.
 - Whether two recordings are of one home is a guess from their system texts. The preview is the safeguard.
