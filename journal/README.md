@@ -124,7 +124,7 @@ Each file records one design decision: the problem, every option with its number
 
 ## Testing and measuring
 
-- [An independent audit](audit.md), [a check of the log's histories](log-history-check.md), and [one under power losses](check-under-power-losses.md)
+- [An independent audit](audit.md), [a check of the log's histories](log-history-check.md), [one under power losses](check-under-power-losses.md), and [one of a site](check-of-a-site.md)
 - [The link model, the simulator's speed, and random faults](simulator.md)
 - [The baseline and how the lab measures it](baseline.md)
 - [The baseline for the targets of size, faults and edits](targets-baseline.md)

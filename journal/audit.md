@@ -900,3 +900,27 @@ The reviewer's own further changes were read and accepted by another model:
 | `e50610bd` | After `7230ab72`, the fuzzer required a closure in every zone, and estate seeds 20, 23 and 26 failed |
 
 Another model read `8b49cd8c`: P7's case now covers three workloads, which is stricter. That commit also exempted stampedes from the guarantee's sentence; the exemption is reverted, and the known issue states the miss.
+
+## Tests changed after `cc81a242`
+
+A model that had written none of them read these commits. It ran none with a bug injected. [Its check of the promises](check-of-a-site.md) is separate.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| `50203302`, `76d5c401`, `0e283f1e` | An optional result, a panic of the fuzzer, and a wait for a unit | Equal. The assertions are the same |
+| `62cc53b4` | The lab excuses a withheld answer's engine time, and the 503 of a box that lost its texts and has fewer than two peers | **Objected in part:** in a zone of two, that excuse never ended. `694dbbde` repairs it |
+| `694dbbde` | Only a prompt's own wait for a template counts, and a 503 only without the template | **Stricter,** and settles the objection to `204c96b8`. Wider for a box that has yet to join |
+| `b3036c53` | A withheld answer that preempts a prompt counts too | Accepted. Its engine time bounds the excuse, but any suspension after its arrival counts as its preemption |
+| `b1300f11` | A revocation that only the revoked box has is ignored | Accepted. It also excuses less |
+| `ede49894` | A damaged file that a power cut restored counts towards a full cache | Accepted. Its test requires the violation without the file, and after its removal |
+| `e7e10e2a` | A stop excuses an eviction while writes follow at most 2 s apart | Accepted, and weaker: unrelated writes also extend the 5 s, up to 30 s |
+| `acd8eaa4` | An unconfirmed concurrent staging with a higher version may stay staged | Accepted. The text in effect is checked as before |
+| `f06051a8` | A revoked box may wait for one quorum read | Accepted. It is cut off, and the manual gives such a box that wait |
+| `8009c02e` | P115's test must pass | **Stricter,** but it is ignored by default. The manual now has the remaining wait |
+| `dd8916b8` | H21's test measures the memory of published texts | Accepted: the old one copied no text. It no longer enforces a limit, and omits the row's second cause, schemas |
+| `1b154aad`, `e1dc00ab`, `587caf96` | A further workload, a test that now needs its fix, and a tool with an open enum | **Stricter** |
+| `5750de45` | Such a tool's parameters keep their order | Accepted. It follows the product, with an exact text as before |
+| `47f489ef` | P43's case is shifted by 13 ms, so that it fails | Accepted. The former case stays a regression |
+
+Another model read the reviewer's own changes. It accepted `16e3290e` (zones in the audit's mesh), `2314933b` (H44's test) and `d6b4f7d0` (a revoked box's 503).
+It objected that `ab32fa87` excused every removal on a name's author. `274bfa65` excuses only two blocks of a name's shape for each withdrawal, and had no second review.
