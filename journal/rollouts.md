@@ -42,6 +42,10 @@ Five boxes each get a fault in one phase: download or wait, drain, check, load, 
 
 All 153 and 381 answers were those of the model that they stated, and 12 of the latter used fetched state. No request failed outside a fault, and the longest took 3.4 and 11 s. All 40 restarts had the expected model.
 
+A third run used a release build of 3629c297, with the fixes of L250 and P233, on two cores that an emulator and the mixed-mesh test shared. The four moves took 120, 66, 96 and 69 s.
+All 182 answers were those of the model that they stated, 8 used fetched state, and the longest took 14.8 s. No request failed outside a fault, and all 20 restarts had the expected model.
+On that build, the first 100 MB of granite's file stopped after one of four boxes had tried it, and all four kept answering. `unusable_model_stops_at_the_first_wave_and_leaves_its_boxes_working` passed with it too, with a tiny model whose context exceeds the memory.
+
 Under systemd in a machine with 512 MB (`check_rollout` of `test-systemd.sh`), the kernel's out-of-memory killer ended the check, and the box kept answering. It then switched to another model with the same PID, and without a restart of the unit.
 
 ## What failed
