@@ -30,6 +30,10 @@ get_box_id() {
     kvmesh status --json | jq .membership.id
 }
 
+get_fingerprint() {
+    kvmesh status --json | jq --exit-status .report.fingerprint
+}
+
 prepare_image() {
     install_package ./kvmesh.deb
     systemctl start kvmesh && fail_test "the unit started without a model"
@@ -116,15 +120,26 @@ check_upgrade() {
     sed -i 's/^name = .*/name = "edited"/' /etc/kvmesh/kvmesh.toml
     kvmesh join invitation --label 5D --keep-invitation
     systemctl start kvmesh
-    check_verification packaged_box peer_box Yard
-    local box_id
+    # The previous release may speak another protocol than the peer, so it answers alone.
+    local box_id fingerprint computed
+    print_text Yard "$sentence_count" >Yard.txt
+    computed=$(ask_box packaged_box "$(<Yard.txt)")
+    assert_json "the previous release answers" "$computed" '.answer != ""'
+    expected_answer=$(jq .answer <<<"$computed")
     box_id=$(get_box_id)
+    fingerprint=$(get_fingerprint)
 
     install_package ./kvmesh.deb
     cmp kvmesh "/proc/$(get_unit_property MainPID)/exe" || fail_test "the previous version is still running"
     assert_equal "the identity after an upgrade" "$box_id" "$(get_box_id)"
     kvmesh status | grep edited || fail_test "the upgrade lost the configuration"
-    check_cache_hit packaged_box Yard
+    if [ "$(get_fingerprint)" = "$fingerprint" ]; then
+        check_cache_hit packaged_box Yard
+    else
+        assert_json "another fingerprint uses no earlier state" "$(ask_box packaged_box "$(<Yard.txt)")" \
+            '.answer != "" and .kvmesh.local_tokens == 0'
+    fi
+    check_verification packaged_box peer_box Roof
     check_verification peer_box packaged_box Lift
 }
 
