@@ -42,3 +42,16 @@ At `7399723`, `scripts/build-deb.sh arm64` on Debian 12 gave a package that need
 `packaging/tests/test-package.sh PACKAGE qemu-aarch64 -cpu cortex-a53 -L /usr/aarch64-linux-gnu` once, in 27 minutes, with
 `KVMESH_TEST_SENTENCE_COUNT=12` and `KVMESH_TEST_TIMEOUT_S=1500`. With the real model, the answer was identical when computed, when 66 of
 its 115 prompt tokens were fetched, from the verifier's copy, and after a restart. It has not run on ARM hardware.
+
+## The packages after the operator's log
+
+All ran once, outside the checkout, with release builds of 3629c297, on two shared cores.
+
+| Check | Result |
+| --- | --- |
+| `test-package.sh` on the Debian package | Passed in 52 s. With SmolLM2, one box computed 659 tokens, another fetched 384 of them, and all three answered alike |
+| `cargo install --locked --git file://...` of a clone, then `test-binary.sh` | Passed in 45 s, with 416 tokens fetched. The build reused the dependencies of another target directory |
+| `test-mixed-mesh.sh` from 0.7.0 | Passed all 26 checks |
+| `test-systemd.sh`, in two virtual machines | `prepare_image`, `check_first_boot` and `check_rollout` passed. `check_mesh` passed. The two stages of transfers and the two of the real model were not completed |
+
+Two earlier runs of the systemd test, with a debug build, found the test's own faults X293 and X294.
