@@ -46,3 +46,7 @@ One simulation each of `cc81a242`, with seed 201 and 600 boxes. `default-cache` 
 - **Loss multiplies over hops.** At 25 % and without the radios' own retransmissions, a round trip over six hops succeeds once in 32 tries. That is [S28](bugs/S28-late-revocations.md)'s regime, though this run was not traced.
 
 I expected the share of failed boxes to matter most, and the size of the library least. It was the other way round.
+
+## Random faults at full size
+
+**Question.** Do 40 seeds of 600 boxes, and 20 with `hwmp`, keep every promise on the last build? [One machine](fuzz-campaign-after-0.7.0.md) managed half of them, on earlier builds.
