@@ -104,6 +104,10 @@ The virtual machine's box cannot be in such a mesh, because the other members wo
 | The start, and a grammar | 289 MB | 141 MB |
 | Three concurrent fetches that each fill the context | 389 MB | 44 MB |
 | 200 published templates | 389 MB | 44 MB |
+| A preemption | 389 MB | 44 MB |
+
+**The bursts of large requests again did not finish.** After 18 minutes of them, the benchmark ended because the box closed a connection during a body, probably at its timeout of 30 s. The box still ran, and the extremes were unchanged when last read, after 12 minutes.
+The context was not full meanwhile. So full buffers together with a full context have only the 404 MB that were measured without an enforced limit.
 
 A schema process now has the highest `oom_score_adj`, so the kernel ends it and not the box.
 
