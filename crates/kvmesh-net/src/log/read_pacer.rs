@@ -11,11 +11,14 @@ use tokio::time::sleep;
 
 use crate::transport::Transport;
 
-/// The relays of a building carry about 800 such requests a second, and drop most of a larger burst.
+/// One attempt for each quorum member. The relays of a building carry about 800 such requests a second.
 const READ_LIMIT: BudgetLimit = BudgetLimit {
-    burst: 4.0,
+    burst: 15.0,
     refill_per_s: 1.3,
 };
+/// Requests that waited for the boot make all boxes read at once, and the relays drop most of a
+/// larger burst. Later requests are spread out, so the rest of the burst accrues after the start.
+const INITIAL_PERMIT_COUNT: f64 = 4.0;
 /// A handshake across an idle building takes about half of this.
 const MAX_FAST_ROUND_TRIP_TIME: Duration = Duration::from_millis(100);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -29,8 +32,10 @@ pub(super) struct ReadPacer {
 
 impl Default for ReadPacer {
     fn default() -> Self {
+        let mut limiter = RateLimiter::new(READ_LIMIT);
+        limiter.spend((), READ_LIMIT.burst - INITIAL_PERMIT_COUNT);
         Self {
-            limiter: RateLimiter::new(READ_LIMIT).into(),
+            limiter: limiter.into(),
             is_response_fast: AtomicBool::new(false),
         }
     }
@@ -50,5 +55,22 @@ impl ReadPacer {
     pub fn record_response(&self, round_trip_time: Duration) {
         let is_fast = round_trip_time <= MAX_FAST_ROUND_TRIP_TIME;
         self.is_response_fast.store(is_fast, Ordering::Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn full_burst_accrues_after_the_start() {
+        let count_permits = async |uptime| {
+            let pacer = ReadPacer::default();
+            sleep(uptime).await;
+            let mut limiter = pacer.limiter.lock().await;
+            (0..100).take_while(|_| limiter.try_spend((), 1.0)).count()
+        };
+        assert!(count_permits(Duration::ZERO).await <= 5);
+        assert!(count_permits(Duration::from_secs(10)).await >= 15);
     }
 }
