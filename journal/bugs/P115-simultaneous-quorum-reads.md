@@ -64,3 +64,18 @@ Seeds 2 and 3, which were not tuned on, took 16.7 / 26.4 and 18.9 / 28.7 s. With
 Neither variant was kept: slower retries find a member that boots later only later, and a member that does not list the box would ignore two attempts.
 
 **Test.** `requests_to_all_boxes_of_a_building_after_a_power_cut_get_the_new_text`, which is ignored because it takes minutes.
+
+## The fix slowed every ordinary power cut
+
+The repeat of the power cut on 600 processes showed a p90 of 1.7 to 2.5 s with 3 boxes off, and 4.1 to 5.6 s with 120, in five runs. Two runs of the earlier build on such machines had 0.46 s with 3 off.
+The waits were multiples of 0.77 s, the interval of the permits. So the budget had not been lifted on an idle channel, contrary to my expectation above; which of its two conditions kept it was not traced.
+
+Only requests that waited for the boot are simultaneous. So the budget now starts with 4 permits, and accrues to 15, a whole read, in 8.5 s. 600 simulated boxes boot within 30 s, with 3 off and 132 requests; one run each:
+
+| TTFT p90 / mean / maximum (s) | `flat`, 4 Mbps | `building` | `building`, `hwmp` | This bug's test: median / maximum |
+| --- | --- | --- | --- | --- |
+| Before the fix | 0.43 / 0.44 / 2.2 | 0.43 / 0.54 / 3.3 | 0.44 / 0.55 / 6.3 | 26.1 / 45.1 |
+| A burst of 4 | 2.52 / 0.99 / 8.1 | 3.57 / 1.23 / 6.6 | 4.40 / 1.36 / 7.3 | 15.9 / 27.9 |
+| **4, accruing to 15** | 0.43 / 0.44 / 2.2 | 0.43 / 0.51 / 2.4 | 0.45 / 0.55 / 4.3 | 15.8 / 26.4 |
+
+If all 600 requests came in one instant ten seconds after the start, they would probably wait as before the fix. That was not run.
