@@ -362,3 +362,46 @@ fn box_that_joins_over_ipv4_does_not_reach_the_second_join_box_over_ipv6() {
         assert_eq!(address, Some(get_node_address(1)));
     });
 }
+
+/// After a power cut, the boxes 0, 1 and 6 have blank cards, and reach the others only after 10 s.
+async fn request_template_on_blank_box(seed: u64, index: usize, join_indices: &[usize]) {
+    const BLANK_INDICES: [usize; 3] = [0, 1, 6];
+    let mut cluster = start_cluster(seed, 7).await;
+    cluster.publish_template(0, "text").await.unwrap();
+    sleep_seconds(120).await;
+    cluster.kill_boxes(&Vec::from_iter(0..7));
+    for index in BLANK_INDICES {
+        cluster.network.get_disk(index).delete_files("");
+    }
+    (cluster.network).apply_fault(&LinkFault::Partition(BLANK_INDICES.into()));
+    for index in 0..7 {
+        start_box(&mut cluster, index, index, join_indices).await;
+    }
+    let connect = async {
+        sleep_seconds(10).await;
+        cluster.network.apply_fault(&LinkFault::Heal);
+    };
+    let request = async {
+        let mesh = &cluster.meshes[index];
+        let response = request_model(mesh, "house").await;
+        assert!(
+            response != Response::Current || has_template_text(mesh, "text"),
+            "box {index} is current without the confirmed template"
+        );
+    };
+    tokio::join!(connect, request);
+}
+
+#[test]
+fn blank_box_with_blank_join_addresses_is_current_only_with_the_confirmed_template() {
+    for (index, join_indices) in [(6, &[0, 1][..]), (0, &[0, 1]), (6, &[0])] {
+        run_with_seeds(async |seed| request_template_on_blank_box(seed, index, join_indices).await);
+    }
+}
+
+/// W350
+#[test]
+#[should_panic(expected = "box 0 is current without the confirmed template")]
+fn known_issue_blank_box_at_the_only_join_address_is_current_only_with_the_confirmed_template() {
+    run_with_seeds(async |seed| request_template_on_blank_box(seed, 0, &[0]).await);
+}
