@@ -54,6 +54,8 @@ Four runs of `audit site` failed. Each changed the audit, and [the changes were 
 | A revoked box answered 503 for a newer text | After a power cut with wiped disks, it had stored later entries, which pass the gate by design, and never got their texts. **The manual said that it receives nothing,** and is corrected |
 | A naming was never confirmed | The load exceeded a box's eight names |
 
+A repeat on `2163dec9` with seed 31 had no wrong text, loss or leak, but `audit site` failed on a 404 for a confirmed template: [W350](bugs/W350-blank-join-address.md).
+
 ## Not covered
 
 - Meshes of more than 18 boxes, and so batches, quorums of 15, and the budgets of airtime, packets and CPU time.

@@ -1,7 +1,7 @@
 # The fuzz campaign after 0.7.0
 
 All runs used release builds on eight cores of a machine with a load average of 40 to 100. **A** is `cc81a242`, and **B** is `3629c297`. B lacks the fixes of P265 and X266.
-The goal was 10,000 small seeds, 5,000 with `hwmp`, 40 large ones and 20 with `hwmp`. A small seed takes 2 to 3 s and a large one 3 to 5 minutes, so the available CPU time covered only part of that.
+The goal was 10,000 small seeds, 5,000 with `hwmp`, 40 large ones and 20 with `hwmp`. A small seed takes 2 to 3 s and a large one 3 to 5 minutes, so the large ones were [completed on separate machines](limits.md#random-faults-at-full-size). The two builds have 10,200 small seeds together, and 5,200 with `hwmp`.
 
 | Build | Options of `kvmesh-lab fuzz` | Seeds | Count | Failed seeds |
 | --- | --- | --- | --- | --- |
@@ -14,6 +14,8 @@ The goal was 10,000 small seeds, 5,000 with `hwmp`, 40 large ones and 20 with `h
 | A | `--nodes 600 --routing hwmp` | 63010..63015, stopped there | 5 | **All** |
 | B | | 81000..84200 | 3,200 | 82012 |
 | B | `--routing hwmp` | 90000..91000 | 1,000 | 90485, 90519, 90657 |
+| B | | 84200..88200 | 4,000 | 84998, 85034 |
+| B | `--routing hwmp` | 91000..92000 | 1,000 | 91403, 91453 |
 | B | `--estate` | 80000..80300 | 300 | None |
 | B | `--rollout` | 80300..80600 | 300 | 80398 |
 | B | `--collusion` | 80600..80900 | 300 | None |
@@ -33,8 +35,10 @@ No seed had a wrong text, a leak, or a lost block or entry.
 | 62686, 63368, 63372 | Confirmed edits missing | [X262](bugs/X262-concurrent-staging-in-another-zone.md), checker |
 | 61575 | A prompt 0.52 s late | [P263](bugs/P263-second-read-waits-for-the-disk-again.md), fixed |
 | 69087, 82012, 90657 | Prompts 0.53 to 0.83 s late | [P265](bugs/P265-renamed-blocks-are-read-twice.md), fixed |
-| 90519 | A prompt 0.53 s late | [P268](bugs/P268-queued-prompt-on-slow-flash.md), **open** |
-| 90485 | Late signatures | [P269](bugs/P269-late-signatures-in-a-mesh-of-four.md), **open** |
+| 84998 | A box is current without a confirmed change | Its join address had a blank disk, as in [W350](bugs/W350-blank-join-address.md) |
+| 91403 | A prompt 0.62 s late | Passes with P265's fix |
+| 90519, 85034 | A prompt 0.52 to 0.53 s late | [P268](bugs/P268-queued-prompt-on-slow-flash.md), **open** |
+| 90485, 91453 | Late signatures | [P269](bugs/P269-late-signatures-in-a-mesh-of-four.md), **open** |
 | 80398 | Catalogs over 45 s late | [P267](bugs/P267-rollout-delays-catalogs-on-slow-links.md), **open** |
 | 63010 | Nothing is delivered for 300 s | [H264](bugs/H264-collapse-after-first-joins.md), **open**, also on B |
 | 62660 | Catalogs 3 s late | P6: the restarted box verified the block after 31 s, on flash with 197 ms per operation and 29 % read errors. With a tiny rollout, the worst catalog takes 28 s |

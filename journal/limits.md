@@ -35,6 +35,8 @@ One simulation each of `cc81a242`, with seed 201 and 600 boxes. `default-cache` 
 | | `slow-links` (0.5 to 2 Mbps) | 6.2 | 0.44 / 6.8 | 2.6; **10.3** | Fetch |
 | | `loss-0.25` | | | | **The mesh does not form:** after an hour, the first box knows 464 of 600 members |
 
+`boxes-2400`, in one radio mesh, formed and was stopped after 38 minutes, half way through its history.
+
 ## What gives way
 
 - **The median never does.** It stays below 0.7 s in every run that formed a mesh.
@@ -50,3 +52,17 @@ I expected the share of failed boxes to matter most, and the size of the library
 ## Random faults at full size
 
 **Question.** Do 40 seeds of 600 boxes, and 20 with `hwmp`, keep every promise on the last build? [One machine](fuzz-campaign-after-0.7.0.md) managed half of them, on earlier builds.
+
+**No.** These ran on `2163dec9`. None had a wrong text, a leak or a lost block.
+
+| Routing | Seeds | Failed | How |
+| --- | --- | --- | --- |
+| Free | 70000..70040 | 4 | 70007, 70026, 70029 and 70034: signatures take 37 to 141 s after the last fault, as in [P269](bugs/P269-late-signatures-in-a-mesh-of-four.md). All but 70026 fail on `cc81a242` too |
+| `hwmp` | 70100..70120 | 8 | 70104, 70106, 70109, 70113, 70116 and 70118: the worst catalog takes 31 to 124 s, in two with late signatures. 70103: a revocation takes 178 s. 70119: at the end, boxes still lack neighbors, members and confirmed edits, as in [H264](bugs/H264-collapse-after-first-joins.md) |
+
+The comparisons with those bugs are by symptom. None of these seeds was traced.
+
+## The builds of the manual's figures
+
+The tables of docs/performance.md ran on `3629c297`, except `large-site-faults` (`587caf96`) and seed 201 of `day-of-edits` (`cc81a242`); its seed 202 was stopped during its checks. The power cuts of docs/guarantees.md ran on `a0aaa7fa`.
+Under faults, the domain's share was 4.0, 3.9 and 7.8 % on seeds 201 to 203; the last is not traced. `stampede` had a p99 excess of 10.7 s and at most 226 packets/s on those seeds.

@@ -78,4 +78,5 @@ Only requests that waited for the boot are simultaneous. So the budget now start
 | A burst of 4 | 2.52 / 0.99 / 8.1 | 3.57 / 1.23 / 6.6 | 4.40 / 1.36 / 7.3 | 15.9 / 27.9 |
 | **4, accruing to 15** | 0.43 / 0.44 / 2.2 | 0.43 / 0.51 / 2.4 | 0.45 / 0.55 / 4.3 | 15.8 / 26.4 |
 
+On 600 processes, five runs each then had a TTFT p50 / p90 / maximum of 0.46 / 0.49 / 16.5 s with 3 off, and 0.46 / 0.46 / 25.8 s with 120. `power-cut` under `hwmp` went from a p90 of 4.9 s (two seeds) to 1.8 s (three).
 If all 600 requests came in one instant ten seconds after the start, they would probably wait as before the fix. That was not run.
