@@ -1,6 +1,8 @@
 # W350: A blank box became current through a blank join address
 
-**Status.** Fixed, except on a blank box that is itself at the only join address.
+**Open.** The fix below is commit `4d253ca6`, and was reverted. With it, the audit's seed 31 and fuzz seed 84998 passed, but five simulated tests failed, which was not traced:
+`blocks_from_just_before_a_power_cut_are_advertised_as_soon_as_they_are_verified`, `additions_and_removals_cost_one_exchange_per_neighbor`, `private_blocks_cause_no_traffic`,
+`catalogs_are_current_after_a_burst_to_all_members` and `staggered_boots_with_dead_boxes_cause_few_path_discoveries`. Both of its own tests are now expected to fail.
 
 **Found** by the audit on real processes (seed 31). A zone of 7 had the confirmed template `house`. After a power cut, box 6 and both
 join addresses had blank cards. Box 6 became current 0.2 s after its start with an empty log, and answered two requests with a 404.

@@ -9,11 +9,11 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::trace::Event;
-use kvmesh_log::currency::{Currency, Read, START_TIMEOUT};
+use kvmesh_log::currency::{Currency, Read};
 use kvmesh_log::quorum::MIN_COPY_COUNT;
 use kvmesh_log::zones::is_zone_linked;
 use kvmesh_log::{Key, ZoneId};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{sleep, sleep_until};
 
 use super::{Log, QUORUM_TIMEOUT, ReadOutcome};
 
@@ -29,14 +29,11 @@ const FALLBACK_RETRY_DELAY: Duration = Duration::from_secs(4);
 const FALLBACK_DELAY: Duration = Duration::from_millis(300);
 /// After a long pause, the transport discards the packets that arrive within 10 ms.
 const RESUMPTION_DELAY: Duration = Duration::from_millis(25);
-/// Leaves time for the read that follows, before the waiting requests time out.
-const FIRST_ENTRY_TIMEOUT: Duration = START_TIMEOUT.saturating_sub(SILENCE_TIMEOUT);
 const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(6);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 pub(crate) struct CurrencyDriver {
     pub log: Log,
-    pub start_time: Instant,
     pub join_addresses: Vec<SocketAddr>,
 }
 
@@ -154,7 +151,7 @@ impl CurrencyDriver {
                     let member_count = self.log.directory().list_members().len();
                     let box_count = self.read_quorum(is_urgent).await.peers.len();
                     if box_count >= member_count.clamp(2, MIN_COPY_COUNT) {
-                        return self.wait_for_first_entry().await;
+                        return;
                     }
                 }
             };
@@ -166,16 +163,6 @@ impl CurrencyDriver {
             }
         }
         self.read_quorum(is_urgent).await
-    }
-
-    /// Blank boxes that started together look like a new building, until a member with the log
-    /// rechecks its join address. See journal/bugs/W350-blank-join-address.md.
-    async fn wait_for_first_entry(&self) {
-        while self.start_time.elapsed() < FIRST_ENTRY_TIMEOUT
-            && self.log.read(|register| register.is_empty())
-        {
-            sleep(POLL_INTERVAL).await;
-        }
     }
 
     fn knows_usable_set(&self) -> bool {
@@ -211,12 +198,7 @@ impl CurrencyDriver {
                 if address.is_ipv6() && self.join_addresses.iter().any(SocketAddr::is_ipv4) {
                     transport.discard_suggested_address(&peer);
                 }
-                if let Some(state) = self.log.merge_with(peer).await {
-                    if peer != self.log.local_id()
-                        && state.current_duration.unwrap_or_default() < MIN_CURRENT_DURATION
-                    {
-                        self.wait_for_first_entry().await;
-                    }
+                if self.log.merge_with(peer).await.is_some() {
                     return peer;
                 }
             }

@@ -166,7 +166,6 @@ impl Inner {
         platform.spawn(address_search.search_after_address_changes());
         let currency_driver = CurrencyDriver {
             log: self.log.clone(),
-            start_time: Instant::now(),
             join_addresses: self.joiner.join_addresses.clone(),
         };
         platform.spawn(currency_driver.run());
