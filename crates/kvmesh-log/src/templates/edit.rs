@@ -281,6 +281,12 @@ impl EditBase {
         }
     }
 
+    /// The box may already have the entries of the submitted `change`.
+    pub fn include_change(mut self, change: &Change) -> Self {
+        (self.seen_ids).extend(change.entries.iter().map(|entry| entry.id()));
+        self
+    }
+
     /// Fails if `register` has an edit of the template that the signer had not seen.
     pub fn check(&self, register: &Register) -> Result<(), EditError> {
         let keys = get_keys(NameHash::compute(&self.name));

@@ -96,7 +96,7 @@ impl Operator {
                 true => (&self.exclude_from_quorum(target, change).await?).into(),
                 false => change.into(),
             },
-            base,
+            base: base.map(|base| base.include_change(change)),
         };
         target
             .send_request(request)

@@ -20,6 +20,8 @@ use crate::text_file::{read_text_file, replace_text_file};
 
 const MAX_FILE_BYTES: u64 = 16 << 20;
 const VERSIONS_EXTENSION: &str = "versions";
+const EDITS_EXTENSION: &str = "pending-edits";
+/// Has the edits of releases up to 0.8.0. The program of 0.7.0 still uses it during an upgrade.
 const UNCONFIRMED_EXTENSION: &str = "unconfirmed";
 const INVITATIONS_EXTENSION: &str = "invitations";
 const MEMBERS_EXTENSION: &str = "members";
@@ -88,6 +90,7 @@ impl Journal {
     ) -> anyhow::Result<()> {
         for extension in [
             VERSIONS_EXTENSION,
+            EDITS_EXTENSION,
             UNCONFIRMED_EXTENSION,
             INVITATIONS_EXTENSION,
         ] {
@@ -124,8 +127,19 @@ impl Journal {
         Ok(self.load_entry(VERSIONS_EXTENSION, name)?.unwrap_or(0))
     }
 
-    pub fn load_unconfirmed_edit(&self, name: &str) -> anyhow::Result<Option<UnconfirmedEdit>> {
-        self.load_entry(UNCONFIRMED_EXTENSION, name)
+    /// `log_version` is the highest that a release since 0.8.0 has signed. An edit of 0.7.0 up to
+    /// that version has been repeated, or was itself the repetition for the old boxes.
+    pub fn load_unconfirmed_edit(
+        &self,
+        name: &str,
+        log_version: u64,
+    ) -> anyhow::Result<Option<UnconfirmedEdit>> {
+        if let Some(edit) = self.load_entry(EDITS_EXTENSION, name)? {
+            return Ok(Some(edit));
+        }
+        let signed_version = self.load_signed_version(name)?;
+        let edit = self.load_entry::<UnconfirmedEdit>(UNCONFIRMED_EXTENSION, name)?;
+        Ok(edit.filter(|edit| edit.version > signed_version.min(log_version)))
     }
 
     pub fn save_unconfirmed_edit(
@@ -133,7 +147,22 @@ impl Journal {
         name: &str,
         edit: Option<UnconfirmedEdit>,
     ) -> anyhow::Result<()> {
-        self.save_entry(UNCONFIRMED_EXTENSION, name, edit)
+        self.save_entry(EDITS_EXTENSION, name, edit)?;
+        // Only the program of 0.7.0 may remove its own edit.
+        if let Some(edit) = self.load_entry::<UnconfirmedEdit>(UNCONFIRMED_EXTENSION, name)?
+            && edit.version > self.load_signed_version(name)?
+        {
+            self.save_entry::<UnconfirmedEdit>(UNCONFIRMED_EXTENSION, name, None)?;
+        }
+        Ok(())
+    }
+
+    /// Forgets the edit of `name`, unless another command has saved one after `version`.
+    pub fn finish_edit(&self, name: &str, version: u64) -> anyhow::Result<()> {
+        match self.load_entry::<UnconfirmedEdit>(EDITS_EXTENSION, name)? {
+            Some(edit) if edit.version > version => Ok(()),
+            _ => self.save_unconfirmed_edit(name, None),
+        }
     }
 
     /// Returns the file that each invitation was written to.

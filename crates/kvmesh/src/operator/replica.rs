@@ -1,7 +1,9 @@
 //! This computer's replica of the operator's entries and their texts. It restores what a box lacks,
-//! also after the loss of the quorum. Each file is named after its content, so commands need no lock.
+//! also after the loss of the quorum. Each file is named after its content. A command locks the
+//! files of the entries that it is submitting, and other commands skip those: a refusal is final.
 
 use std::collections::BTreeSet;
+use std::fs::{File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,7 +15,7 @@ use kvmesh_log::{BlobRef, Change, Entry, Register, ZoneId};
 use kvmesh_net::operator::Snapshot;
 
 use super::journal::format_zone_name;
-use crate::text_file::replace_file;
+use crate::text_file::replace_file_with_lock;
 
 const ENTRY_EXTENSION: &str = "entry";
 const BLOB_EXTENSION: &str = "blob";
@@ -25,27 +27,54 @@ pub struct Replica {
     pub zone: ZoneId,
 }
 
+/// The locked entry files that one submission has added. They stay unless it is discarded.
+#[derive(Default)]
+pub struct PendingEntries {
+    files: Vec<(PathBuf, File)>,
+}
+
+impl PendingEntries {
+    pub fn discard(self) -> anyhow::Result<()> {
+        for (path, _lock) in &self.files {
+            remove_file(path)?;
+            File::open(path.parent().unwrap_or(path))?.sync_all()?;
+        }
+        Ok(())
+    }
+}
+
 impl Replica {
-    /// Skips a damaged file, whose entry a box can supply again.
+    /// Skips the entries that a command is submitting, and a damaged file, whose entry a box can
+    /// supply again.
     pub fn load_register(&self) -> anyhow::Result<Register> {
-        let mut register = Register::default();
+        Ok(self.load_entries()?.0)
+    }
+
+    /// Also returns the entries that commands are submitting.
+    fn load_entries(&self) -> anyhow::Result<(Register, Vec<Arc<Entry>>)> {
+        let (mut register, mut pending_entries) = (Register::default(), Vec::new());
         let directories = BTreeSet::from([self.directory.clone(), self.get_zone_directory()]);
         let paths: Result<Vec<_>, _> = directories
             .iter()
             .map(|path| list_entry_files(path))
             .collect();
         for path in paths?.into_iter().flatten() {
+            // A discarded file is removed before it is unlocked, so the read must follow this check.
+            let Some(is_pending) = is_file_locked(&path)? else {
+                continue;
+            };
             let Some(encoded) = read_file(&path)? else {
                 continue;
             };
             match Entry::load(&self.operator, &encoded) {
+                Ok(entry) if is_pending => pending_entries.push(entry),
                 Ok(entry) if self.get_entry_path(&entry) == path => register.extend([entry]),
                 // It belongs to the first zone.
                 Ok(entry) if self.get_entry_path(&entry).file_name() == path.file_name() => {}
                 _ => eprintln!("warning: ignoring the damaged file {}", path.display()),
             }
         }
-        Ok(register)
+        Ok((register, pending_entries))
     }
 
     /// Returns `None` if `blob` is absent or damaged.
@@ -54,12 +83,26 @@ impl Replica {
         Ok(bytes.filter(|bytes| BlobRef::compute(bytes) == *blob))
     }
 
-    pub fn save_change(&self, change: &Change) -> anyhow::Result<()> {
+    /// Saves `change` before its submission. Adds its new entries to `pending`, also if it fails.
+    pub fn save_pending_change(
+        &self,
+        change: &Change,
+        pending: &mut PendingEntries,
+    ) -> anyhow::Result<()> {
+        self.save_blobs(change)?;
+        for entry in &change.entries {
+            let path = self.get_entry_path(entry);
+            if read_file(&path)?.as_ref() != Some(entry.encoded()) {
+                let file = write_file(&path, entry.encoded())?;
+                pending.files.push((path, file));
+            }
+        }
+        Ok(())
+    }
+
+    fn save_blobs(&self, change: &Change) -> anyhow::Result<()> {
         for blob in &change.blobs {
             write_file(&self.get_blob_path(&BlobRef::compute(blob)), blob)?;
-        }
-        for entry in &change.entries {
-            write_file(&self.get_entry_path(entry), entry.encoded())?;
         }
         Ok(())
     }
@@ -71,7 +114,7 @@ impl Replica {
         register: &Register,
         fetch_blob: impl Fn(&BlobRef) -> anyhow::Result<Option<Bytes>>,
     ) -> anyhow::Result<()> {
-        let mut merged = self.load_register()?;
+        let (mut merged, pending_entries) = self.load_entries()?;
         let is_new = |entry: &&Arc<Entry>| {
             entry.body().key.get_author().is_none() && !merged.contains(&entry.id())
         };
@@ -80,13 +123,17 @@ impl Replica {
             ..Change::default()
         };
         merged.extend(change.entries.iter().cloned());
-        let required_blobs = merged.list_required_blobs();
+        let mut required_blobs = merged.list_required_blobs();
         for blob in &required_blobs {
             if self.read_blob(blob)?.is_none() {
                 change.blobs.extend(fetch_blob(blob)?);
             }
         }
-        self.save_change(&change)?;
+        self.save_blobs(&change)?;
+        for entry in &change.entries {
+            write_file(&self.get_entry_path(entry), entry.encoded())?;
+        }
+        required_blobs.extend(pending_entries.iter().filter_map(|entry| entry.blob()));
         for blob in merged.iter().filter_map(|entry| entry.blob()) {
             if !required_blobs.contains(&blob) {
                 remove_file(&self.get_blob_path(&blob))?;
@@ -172,16 +219,23 @@ fn read_file(path: &Path) -> anyhow::Result<Option<Bytes>> {
         .with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// Returns `None` if the file is absent.
+fn is_file_locked(path: &Path) -> anyhow::Result<Option<bool>> {
+    let file = ignore_absence(File::open(path))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(file.map(|file| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock))))
+}
+
 fn remove_file(path: &Path) -> anyhow::Result<()> {
     ignore_absence(std::fs::remove_file(path))
         .with_context(|| format!("cannot remove {}", path.display()))?;
     Ok(())
 }
 
-fn write_file(path: &Path, content: &[u8]) -> anyhow::Result<()> {
+fn write_file(path: &Path, content: &[u8]) -> anyhow::Result<File> {
     let write_content = || {
         std::fs::create_dir_all(path.parent().unwrap_or(path))?;
-        replace_file(path, content)
+        replace_file_with_lock(path, content)
     };
     write_content().with_context(|| format!("cannot write {}", path.display()))
 }

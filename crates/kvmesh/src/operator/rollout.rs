@@ -14,7 +14,7 @@ use kvmesh_log::rollouts::{
 use kvmesh_log::{Change, Key};
 use serde_json::json;
 
-use super::session::{ChangeOptions, OperatorSession};
+use super::session::{ChangeOptions, OperatorSession, is_unconfirmed};
 use crate::clock::get_unix_time_ms;
 use crate::commands::status::push_rollout_rows;
 use crate::config::Config;
@@ -286,16 +286,21 @@ fn roll_out_model(
         "On a box that does not set model.name, clients must then name a template or {:?} as their model.",
         path.file_stem().unwrap_or_default()
     );
-    let submission = start_rollout(&session, RolloutKind::Model, target, options)?;
+    let result = start_rollout(&session, RolloutKind::Model, target, options);
+    let state = match &result {
+        Ok(_) => "confirmed",
+        Err(error) if is_unconfirmed(error) => "saved",
+        Err(_) => return result,
+    };
     for path in &paths {
         upload_file(&session.client, path).with_context(|| {
             format!(
-                "the rollout is confirmed, but the box lacks {}; repeat the command",
+                "the rollout is {state}, but the box lacks {}; repeat the command",
                 path.display()
             )
         })?;
     }
-    Ok(submission)
+    result
 }
 
 fn inspect_file(path: &Path) -> anyhow::Result<RolloutFile> {

@@ -2,9 +2,11 @@
 
 mod zones;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
 use clap::Args;
 use futures::executor::block_on;
@@ -12,7 +14,7 @@ use kvmesh_core::identity::PublicKey;
 use kvmesh_log::legacy::import_closures;
 use kvmesh_log::roster::list_closures;
 use kvmesh_log::templates::EditBase;
-use kvmesh_log::{BlobRef, Change, Key, Register, ZoneId};
+use kvmesh_log::{BlobRef, Change, Key, Register, SetPhase, Value, ZoneId};
 use kvmesh_net::log::QUORUM_TIMEOUT;
 use kvmesh_net::mesh::{
     KnownMembers, MeshError, MeshView, Operator, REPLICA_COUNT, Record, SignedChange,
@@ -22,7 +24,7 @@ use kvmesh_net::transport::PROTOCOL_VERSION;
 
 use super::journal::{Journal, warn_if_unsaved};
 use super::progress::wait_for_quorum;
-use super::replica::Replica;
+use super::replica::{PendingEntries, Replica};
 use super::requests::{fetch_blob, fetch_snapshot};
 use super::site::connect_to_zone;
 use crate::client::Client;
@@ -54,6 +56,19 @@ pub struct ChangeOptions {
     without_quorum: bool,
     #[command(flatten)]
     pub viewer_options: ViewerOptions,
+    /// Whether any session of this command has submitted a change that may take effect.
+    #[arg(skip)]
+    has_submitted: Arc<AtomicBool>,
+}
+
+impl ChangeOptions {
+    /// For a step that has changed nothing. Only before its first submission is that true of the command.
+    fn create_refusal(&self, cause: String) -> ChangeError {
+        match self.has_submitted.load(Ordering::Relaxed) {
+            true => ChangeError::Failed(cause),
+            false => ChangeError::Refused(cause),
+        }
+    }
 }
 
 pub struct OperatorSession {
@@ -224,11 +239,12 @@ impl OperatorSession {
             block_on(read_quorum(&self.client, QUORUM_TIMEOUT, excluded_ids))
         })
         .map_err(|error| match error {
-            ChangeError::NoQuorum(cause) => ChangeError::Refused(format!(
+            ChangeError::NoQuorum(cause) => format!(
                 "{cause}. Until then, --without-quorum signs a change that may override a confirmed one"
-            )),
-            error => ChangeError::Refused(error.to_string()),
+            ),
+            error => describe_cause(&error.into()),
         })
+        .map_err(|cause| self.options.create_refusal(cause))
     }
 
     /// Like [`Self::read_quorum`] with `--without-quorum`.
@@ -287,7 +303,8 @@ impl OperatorSession {
     }
 
     /// Confirms `change`, its site-wide entries in every zone, and updates the quorum sets. The box
-    /// refuses it if `base` is outdated. A [`ChangeError::Refused`] means that it cannot take effect later.
+    /// refuses it if `base` is outdated. A [`ChangeError::Refused`] means that no change of this
+    /// command can take effect.
     pub fn submit_change(&self, change: Change, base: Option<EditBase>) -> anyhow::Result<()> {
         let site_wide_part = change.select_site_wide_part();
         self.confirm_change(change, base)?;
@@ -300,31 +317,26 @@ impl OperatorSession {
             // The box may have been paused since the last read.
             self.read_quorum(&[])?;
         }
-        let prepare_submission = || -> anyhow::Result<Register> {
-            self.restore_replica()?;
-            self.replica.load_register()
-        };
-        let earlier_entries =
-            prepare_submission().map_err(|error| ChangeError::Refused(format!("{error:#}")))?;
+        self.restore_replica()
+            .map_err(|error| self.options.create_refusal(describe_cause(&error)))?;
         // The change can take effect even if this command is interrupted.
-        let mut saved_part = change.clone();
+        let (mut saved_part, mut pending) = (change.clone(), PendingEntries::default());
         saved_part
             .entries
             .retain(|entry| !is_roster_key(&entry.body().key));
-        warn_if_unsaved(self.replica.save_change(&saved_part));
+        warn_if_unsaved(self.replica.save_pending_change(&saved_part, &mut pending));
         let result = self.wait_for_quorum(SAVE_MESSAGE, || {
             block_on(self.operator.submit_change(&self.client, &change, base))
         });
+        if let Err(ChangeError::Refused(cause)) = result {
+            pending.discard().with_context(|| {
+                format!("the box refused the change ({cause}), but this computer's next one may submit it")
+            })?;
+            return Err(self.options.create_refusal(cause).into());
+        }
+        drop(pending);
+        self.options.has_submitted.store(true, Ordering::Relaxed);
         match &result {
-            Err(ChangeError::Refused(_)) => {
-                let mut entries = change.entries.clone();
-                entries.retain(|entry| !earlier_entries.contains(&entry.id()));
-                warn_if_unsaved(
-                    entries
-                        .iter()
-                        .try_for_each(|entry| self.replica.remove_entry(entry)),
-                );
-            }
             Err(ChangeError::Failed(_)) => {}
             // A closure is saved only once a quorum has synchronized with its box, which may have lacked members.
             Err(_) => warn_if_unsaved(self.copy_entries(|key| !is_roster_key(key))),
@@ -407,7 +419,8 @@ impl OperatorSession {
     }
 
     fn merge_replica(&self, mut register: Register) -> anyhow::Result<Register> {
-        let replica = self.replica.load_register()?;
+        let mut replica = self.replica.load_register()?;
+        remove_unfinished_proposals(&mut replica, self.zone);
         let entries = replica.iter().chain(&self.old_closures.entries).cloned();
         register.extend(
             entries.filter(|entry| !(self.options.accept_members && is_set_key(&entry.body().key))),
@@ -441,11 +454,35 @@ impl OperatorSession {
                         "warning: the box refused an entry of this computer's replica: {error}"
                     );
                 }
+                Err(ChangeError::Refused(cause)) => Err(self.options.create_refusal(cause))?,
                 result => result?,
             }
         }
         Ok(())
     }
+}
+
+/// Such a proposal would reactivate its parent, even if another set has since taken over from that.
+/// A handover that still needs it has stored it on the boxes.
+fn remove_unfinished_proposals(register: &mut Register, zone: ZoneId) {
+    while let Some(proposal) = (register.list_heads(&Key::Quorum(zone)).iter()).find(|head| {
+        matches!(head.body().value, Value::Members { phase, .. } if phase == SetPhase::Proposed)
+    }) {
+        register.remove(&proposal.id());
+    }
+}
+
+/// Omits the claim that nothing was changed.
+fn describe_cause(error: &anyhow::Error) -> String {
+    match error.downcast_ref() {
+        Some(ChangeError::Refused(cause)) => cause.clone(),
+        _ => format!("{error:#}"),
+    }
+}
+
+/// Whether `error` only lacks a confirmation. The box has the change, so later steps still apply.
+pub fn is_unconfirmed(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(ChangeError::Unconfirmed(_)))
 }
 
 fn is_roster_key(key: &Key) -> bool {

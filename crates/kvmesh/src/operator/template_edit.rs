@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde_json::json;
 
 use super::journal::{UnconfirmedEdit, warn_if_unsaved};
-use super::session::{ChangeOptions, OperatorSession};
+use super::session::{ChangeOptions, OperatorSession, is_unconfirmed};
 use super::site::Site;
 use super::template_plan::Action;
 use super::template_preview::{format_diff, preview_adoption, preview_cost};
@@ -106,7 +106,19 @@ pub fn edit_template(
             "\nWhen `kvmesh template list --adoption` shows it computed, allow {minutes} more minutes for the households' own prompts. Then run `kvmesh template activate {name}`."
         );
     }
-    output.print_result(&result, &result.message)
+    report_edit(&result, options, output)
+}
+
+/// Until the result is printed, the operator must assume an interruption, and may repeat the command.
+fn report_edit(result: &EditResult, options: &EditOptions, output: Output) -> anyhow::Result<()> {
+    output.print_result(result, &result.message)?;
+    if result.is_confirmed {
+        let journal = (options.change_options.viewer_options.key_options).open_journal();
+        warn_if_unsaved(
+            journal.and_then(|journal| journal.finish_edit(&result.name, result.version)),
+        );
+    }
+    Ok(())
 }
 
 /// Stages `text`, and activates it once the boxes have prepared it.
@@ -126,7 +138,7 @@ pub fn publish_when_ready(
         eprintln!("{}", result.message);
         let not_activated = || {
             format!(
-                "this command has staged {name:?}, but not activated it; check `kvmesh template list`, and repeat the command or run `kvmesh template activate {name}`"
+                "this command has staged {name:?}, but not confirmed its activation; check `kvmesh template list`, and repeat the command or run `kvmesh template activate {name}`"
             )
         };
         wait_until_prepared(&options.change_options.viewer_options, name, &text, preview)
@@ -138,9 +150,10 @@ pub fn publish_when_ready(
                 "another command has changed {name:?}, and this text is no longer staged; check `kvmesh template show {name}`"
             );
             Ok(&publication)
-        })?;
+        })
+        .with_context(not_activated)?;
     }
-    output.print_result(&result, &result.message)
+    report_edit(&result, &options, output)
 }
 
 /// Reads the quorum, and applies the action that `select_action` chooses for the template's state.
@@ -208,7 +221,7 @@ pub fn republish_templates(options: &EditOptions, output: Output) -> anyhow::Res
             .confirmation
             .require_answer(&question)?;
     }
-    let mut results = Vec::new();
+    let (mut results, mut submitted_names, mut first_error) = (Vec::new(), Vec::new(), None);
     for (index, template) in templates.iter().enumerate() {
         eprintln!(
             "Template {} of {}: {}",
@@ -217,9 +230,29 @@ pub fn republish_templates(options: &EditOptions, output: Output) -> anyhow::Res
             template.name
         );
         // The earlier templates may have taken minutes.
-        let source = create_source(&session, session.fetch_register()?);
-        let view = source.fetch_view(&template.name)?;
-        results.push(apply_action(&session, &view, &Action::Republish, options)?);
+        let result = session.fetch_register().and_then(|register| {
+            let source = create_source(&session, register);
+            let view = source.fetch_view(&template.name)?;
+            apply_action(&session, &view, &Action::Republish, options)
+        });
+        match result {
+            Ok(result) => results.push(result),
+            Err(error) if is_unconfirmed(&error) => _ = first_error.get_or_insert(error),
+            Err(error) if index == 0 || options.dry_run => return Err(error),
+            Err(error) => {
+                return Err(error.context(format!(
+                    "this command has submitted {submitted_names:?}, and stopped at {:?}; repeat it",
+                    template.name
+                )));
+            }
+        }
+        submitted_names.push(&template.name);
+    }
+    if let Some(error) = first_error {
+        submitted_names.retain(|name| results.iter().all(|result| result.name != **name));
+        return Err(error.context(format!(
+            "this command has submitted every template, but not confirmed {submitted_names:?}"
+        )));
     }
     let lines: Vec<_> = results.iter().map(|result| &*result.message).collect();
     output.print_result(&results, &lines.join("\n"))
@@ -245,7 +278,8 @@ fn apply_action(
     if view.history.has_conflict() {
         view.print_concurrent_edits()?;
     }
-    let edit = action.plan_edit(view, signed_version, journal.load_unconfirmed_edit(name)?)?;
+    let unconfirmed_edit = journal.load_unconfirmed_edit(name, view.get_log_version())?;
+    let edit = action.plan_edit(view, signed_version, unconfirmed_edit)?;
     let outcome = Outcome::new(view, &edit)?;
     if view.history.current.is_empty() && outcome.get_text().is_some() {
         check_new_name(view)?;
@@ -374,7 +408,7 @@ fn submit_edit(
     options: &EditOptions,
 ) -> anyhow::Result<()> {
     let (journal, name) = (&session.journal, view.name);
-    let previous_attempt = journal.load_unconfirmed_edit(name)?;
+    let previous_attempt = journal.load_unconfirmed_edit(name, view.get_log_version())?;
     let attempt = action.get_command_name().map(|command| UnconfirmedEdit {
         command: command.to_owned(),
         version: edit.version,
@@ -419,7 +453,6 @@ fn submit_edit(
             id.version
         );
     }
-    warn_if_unsaved(save_attempt(None));
     Ok(())
 }
 
@@ -441,7 +474,6 @@ fn confirm_current_version(
             change.entries.push(entry.clone());
         }
         session.submit_change(change, None)?;
-        warn_if_unsaved(session.journal.save_unconfirmed_edit(&name, None));
     }
     Ok(EditResult {
         message: format!(

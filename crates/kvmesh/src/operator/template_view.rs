@@ -11,7 +11,7 @@ use kvmesh_log::templates::{
     HistoryError, PublishedTemplate, RevisionId, TemplateEntries, TemplateHistory,
     list_template_names,
 };
-use kvmesh_log::{BlobRef, Entry, NameHash, Register, TextBlob};
+use kvmesh_log::{BlobRef, Entry, Key, NameHash, Register, TextBlob};
 
 type BlobReader<'a> = Box<dyn Fn(&BlobRef) -> anyhow::Result<Option<Bytes>> + 'a>;
 
@@ -136,6 +136,15 @@ pub struct TemplateView<'a> {
 impl TemplateView<'_> {
     pub fn get_served_text(&self) -> Option<&Arc<str>> {
         self.template.as_ref()?.text.as_ref()
+    }
+
+    /// Returns the highest version that is not imported from a release up to 0.7.0, or 0.
+    pub fn get_log_version(&self) -> u64 {
+        let name = NameHash::compute(self.name);
+        let keys = [Key::Template(name), Key::StagedTemplate(name)];
+        let entries = (keys.iter()).flat_map(|key| self.source.register.list_entries(key));
+        let entries = entries.filter(|entry| !entry.is_imported());
+        entries.map(|entry| entry.body().version).max().unwrap_or(0)
     }
 
     /// Whether `entry` has `text`, or both are absent.

@@ -8,6 +8,7 @@ mod bad_input;
 mod building_view;
 mod card;
 mod client_profiles;
+mod command_proxy;
 mod commands;
 #[path = "../common/mod.rs"]
 mod common;
@@ -21,6 +22,7 @@ mod enrolment;
 mod failures;
 mod file_errors;
 mod harness;
+mod interrupted_commands;
 mod known_faults;
 mod limits;
 mod named_templates;

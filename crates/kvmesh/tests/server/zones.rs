@@ -1,5 +1,6 @@
 //! The operator's commands in a site with the zones "main" and "east".
 
+use kvmesh_core::file::FileId;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -182,6 +183,27 @@ fn publication_when_ready_is_activated_although_a_zone_is_unreachable() {
     assert_eq!(get_text(&site.main_boxes[2]), "second");
     site.east_boxes[0].start_process();
     wait_for_text(&site.east_boxes[0], "second");
+}
+
+#[test]
+fn unreachable_zone_skips_no_later_step_of_a_command() {
+    let mut site = Site::start(2);
+    site.main_boxes[1].publish_text("roses", &["--name=garden", &site.key_option]);
+    for gateway in &mut site.east_boxes {
+        gateway.stop_process(Signal::KILL);
+    }
+    site.assert_failure(&["template", "republish", "--yes"], 3, "\n  east: ");
+    let office_box = &site.main_boxes[2];
+    let templates = office_box.run_json_command(&["template", "list"]);
+    assert_eq!(list_fields(&templates, "version"), [2, 2]);
+
+    let path = office_box.write_file("model.gguf", "weights");
+    let arguments = ["rollout", "model", &path, "--skip-check", "--yes"];
+    site.assert_failure(&arguments, 3, "\n  east: ");
+    let id = FileId::compute(&b"weights"[..]).unwrap();
+    wait_until("the box has the model", || {
+        std::fs::read(office_box.config.data_directory.join(id.get_path())).ok()
+    });
 }
 
 #[test]
