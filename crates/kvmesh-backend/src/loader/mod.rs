@@ -3,6 +3,7 @@
 mod blocks;
 mod files;
 mod graph;
+mod precision;
 mod translation;
 
 use std::path::PathBuf;
@@ -13,6 +14,7 @@ use memmap2::MmapMut;
 
 use self::files::TensorFiles;
 use self::graph::Graph;
+use self::precision::check_precision;
 use self::translation::Translator;
 use crate::model::Model;
 use crate::simd::Line;
@@ -51,6 +53,9 @@ impl Model {
         let graph = unsafe { Graph::build(llama_model) }?;
         let (network, matrices) = Translator::translate(&graph, &files)?;
         drop(graph);
+        for (index, (layer, shape)) in network.layers.iter().zip(&network.shapes).enumerate() {
+            check_precision(index, layer, shape)?;
+        }
 
         let last_lines = matrices
             .last()

@@ -38,6 +38,29 @@ fn an_unsupported_model_is_rejected_with_the_reason() {
 }
 
 #[test]
+fn large_attention_biases_and_norms_are_left_to_llama_cpp() {
+    for (architecture, name) in [
+        ("qwen2", "blk.1.attn_k.bias"),
+        ("qwen2", "blk.1.attn_q.bias"),
+        ("qwen2", "blk.1.attn_v.bias"),
+        ("qwen3", "blk.1.attn_k_norm.weight"),
+    ] {
+        let find_error = |value| {
+            let model = RandomModel {
+                replaced_value: Some((name, value)),
+                ..RandomModel::new(architecture)
+            };
+            load_model(model.write_file().path()).err()
+        };
+        assert!(find_error(100.0).is_none(), "{name}");
+        assert!(
+            matches!(find_error(4000.0), Some(LoadError::Unsupported(reason)) if reason.contains("layer 1")),
+            "{name}"
+        );
+    }
+}
+
+#[test]
 fn a_weight_that_is_not_finite_is_rejected() {
     for (weight_type, value) in WEIGHT_TYPES
         .into_iter()
