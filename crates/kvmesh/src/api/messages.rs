@@ -80,7 +80,7 @@ pub fn convert_messages(messages: Vec<RequestMessage>) -> Result<Vec<Message>, A
     )?;
     let user_names: BTreeSet<_> = (messages.iter())
         .filter(|message| matches!(message.role, RequestRole::User))
-        .filter_map(|message| message.name.as_ref())
+        .map(|message| &message.name)
         .collect();
     let has_several_users = user_names.len() > 1;
     let messages = messages

@@ -133,16 +133,19 @@ fn match_results(
     let mut slots = vec![None; calls.len().max(results.len())];
     let mut results: Vec<_> = results.iter().collect();
     // A result with fewer labels must not take the call that another one identifies.
-    results.sort_by_key(|result| {
+    let is_call_id = |id: &str| !id.is_empty() && calls.iter().any(|call| call.id == id);
+    results.sort_by_cached_key(|result| {
         (
+            !is_call_id(&result.result_label.id),
             result.result_label.id.is_empty(),
             result.result_label.name.is_empty(),
         )
     });
     for result in results {
         let CallLabel { id, name } = &result.result_label;
+        let has_call = is_call_id(id);
         let is_match = |index: usize| match calls.get(index) {
-            Some(call) if !id.is_empty() && !call.id.is_empty() => call.id == *id,
+            Some(call) if has_call || !id.is_empty() && !call.id.is_empty() => call.id == *id,
             Some(call) => name.is_empty() || call.name == *name,
             None => id.is_empty() && name.is_empty(),
         };

@@ -65,6 +65,36 @@ fn tool_results_are_matched_to_their_calls() {
 }
 
 #[test]
+fn result_with_an_id_skips_an_earlier_call_without_one() {
+    let test_box = TestBox::start_default();
+    for first_id in ["", "invented"] {
+        let mut messages =
+            create_door_chat("tool_call_id", &[("front", "open"), ("back", "locked")]);
+        let expected_text = get_answer(&test_box, &messages, ANSWER_TOKENS);
+        messages[1]["tool_calls"][0]["id"] = Value::Null;
+        messages[2]["tool_call_id"] = first_id.into();
+        assert_eq!(
+            get_answer(&test_box, &messages, ANSWER_TOKENS),
+            expected_text
+        );
+    }
+}
+
+#[test]
+fn named_user_is_distinguished_from_an_unnamed_one() {
+    let test_box = TestBox::start_default();
+    let [actual_text, expected_text] = [
+        json!({"role": "user", "name": "guest", "content": "Hello"}),
+        json!({"role": "user", "content": "guest: Hello"}),
+    ]
+    .map(|message| {
+        let messages = [json!({"role": "user", "content": "Hi"}), message];
+        get_answer(&test_box, &messages, ANSWER_TOKENS)
+    });
+    assert_eq!(actual_text, expected_text);
+}
+
+#[test]
 fn unmatched_tool_results_are_refused_unless_the_history_was_trimmed() {
     let test_box = TestBox::start_default();
     for (field, results) in [
