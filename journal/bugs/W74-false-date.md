@@ -16,6 +16,6 @@ minijinja's `int` fails for a word, where Jinja2's returns 0, so it now follows 
 
 A template's tokens must depend only on its text and the fingerprint, because boxes compare their signatures of its blocks. A model whose chat template names `strftime_now` or `date_string` therefore has a new fingerprint. Others keep theirs.
 
-**Limit.** A date that is a literal part of a chat template's text stays.
+**Literal dates** stayed at first. Now the start renders two probes, looks for a date after "today", "today's date" or "current date", and replaces that literal in the template's source. Other dates, such as a knowledge cutoff, are true and stay. Only English labels are recognized.
 
-**Test.** `template_gets_no_date`.
+**Tests.** `template_gets_no_date`, `literal_date_is_removed_only_if_it_is_called_today`.

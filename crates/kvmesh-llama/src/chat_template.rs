@@ -6,6 +6,7 @@ use kvmesh_engine::{
 use minijinja::syntax::SyntaxConfig;
 use minijinja::value::{Kwargs, Serde};
 use minijinja::{Environment, Error, ErrorKind, State};
+use regex::Regex;
 use serde_json::{Value, json};
 
 use crate::chat_markers::MarkedChat;
@@ -18,6 +19,7 @@ const MAX_FUEL: u64 = 20_000_000;
 /// For files without a template, as in llama.cpp.
 const CHATML_TEMPLATE: &str = "{% for message in messages %}<|im_start|>{{ message.role }}\n\
     {{ message.content }}<|im_end|>\n{% endfor %}<|im_start|>assistant\n";
+pub const CHATML_TOKENS: [&str; 2] = ["<|im_start|>", "<|im_end|>"];
 const TOOL_INSTRUCTIONS: &str = "To call a function, reply with \
     <tool_call>{\"name\": \"function name\", \"arguments\": {\"parameter\": \"value\"}}</tool_call>";
 const REASONING_END_TAG: &str = "</think>";
@@ -27,6 +29,11 @@ pub const UNKNOWN_DATE: &str = "unknown";
 const DATE_FUNCTION: &str = "strftime_now";
 /// Llama 3.1's template has a fixed date unless this variable is defined.
 const DATE_VARIABLE: &str = "date_string";
+/// Its group is a date that the rendered text calls today's, such as `26 July 2024`, `July 26, 2024`
+/// or `2024-07-26`.
+const CURRENT_DATE_PATTERN: &str = r"(?i)(?:today(?:'s)? date|current date|today)(?: is)?:? +((?:[a-z]+day,? )?(?:\d{4}-\d\d-\d\d|\d\d? [a-z]{3,9},? \d{4}|[a-z]{3,9} \d\d?(?:st|nd|rd|th)?,? \d{4}))";
+/// Transformers passes `None` for these, and llama.cpp leaves them undefined.
+const OPTIONAL_VARIABLES: [&str; 2] = ["tools", "documents"];
 
 /// Applied to every string from a client before the template sees it.
 pub type EscapeText<'a> = &'a dyn Fn(&str) -> String;
@@ -63,6 +70,7 @@ pub struct ChatTemplate {
     omits_reasoning: bool,
     /// The tags of a reasoning element that the template leaves open, although thinking is disabled.
     open_reasoning_tags: Option<(&'static str, &'static str)>,
+    corrections: String,
 }
 
 impl ChatTemplate {
@@ -99,10 +107,8 @@ impl ChatTemplate {
             Err::<String, _>(Error::new(ErrorKind::InvalidOperation, message))
         });
         environment.add_filter("tojson", apply_json_filter);
-        environment.add_template_owned(
-            TEMPLATE_NAME,
-            replace_generation_tags(source.as_deref().unwrap_or(CHATML_TEMPLATE)),
-        )?;
+        let source = replace_generation_tags(source.as_deref().unwrap_or(CHATML_TEMPLATE));
+        environment.add_template_owned(TEMPLATE_NAME, source.clone())?;
 
         let mut template = Self {
             environment,
@@ -111,6 +117,7 @@ impl ChatTemplate {
             supports_tools: true,
             omits_reasoning: false,
             open_reasoning_tags: None,
+            corrections: String::new(),
         };
         let system_text = "probe_system_text";
         let messages = [
@@ -121,12 +128,13 @@ impl ChatTemplate {
             "name": "probe_tool", "description": "", "parameters": {"type": "object", "properties": {}},
         }})];
         // A template without this level would print it, or refuse it.
-        if source.is_some_and(|text| text.contains("'none'") || text.contains(r#""none""#)) {
+        if source.contains("'none'") || source.contains(r#""none""#) {
             template.environment.add_global("reasoning_effort", "none");
             if template.render_probe(&messages[1..], &[]).is_err() {
                 template.environment.remove_global("reasoning_effort");
             }
         }
+        template.correct_template(source, &messages)?;
         let without_tools = template.render_probe(&messages, &[]).unwrap_or_default();
         let with_tools = template.render_probe(&messages, &tools).unwrap_or_default();
         let system_end = without_tools
@@ -151,7 +159,46 @@ impl ChatTemplate {
         template.omits_reasoning = (template.render_probe(&history, &[]))
             .is_ok_and(|text| !text.contains("probe_reasoning"));
         template.render_probe(&messages, &tools)?;
+        template.render(&messages, &[], &str::to_owned)?;
         Ok(template)
+    }
+
+    /// Removes what the template would falsely tell the model: a section for absent tools or
+    /// documents, and a literal date as today's. `messages` are a system and a user message.
+    fn correct_template(&mut self, mut source: String, messages: &[Message]) -> Result<(), Error> {
+        let render_probes = |template: &Self| {
+            [0, 1].map(|start| template.render_probe(&messages[start..], &[]).ok())
+        };
+        let count_bytes = |template: &Self| -> u128 {
+            let lengths =
+                render_probes(template).map(|text| text.map_or(usize::MAX, |text| text.len()));
+            lengths.into_iter().map(|length| length as u128).sum()
+        };
+        for name in OPTIONAL_VARIABLES {
+            let undefined_byte_count = count_bytes(self);
+            self.environment.add_global(name, ());
+            if count_bytes(self) < undefined_byte_count {
+                self.corrections += &format!("{name} is none\n");
+            } else {
+                self.environment.remove_global(name);
+            }
+        }
+        let pattern = Regex::new(CURRENT_DATE_PATTERN).expect("the pattern is valid");
+        for text in render_probes(self).iter().flatten() {
+            for captures in pattern.captures_iter(text) {
+                if source.contains(&captures[1]) {
+                    source = source.replace(&captures[1], UNKNOWN_DATE);
+                    self.corrections += &format!("{} is {UNKNOWN_DATE}\n", &captures[1]);
+                }
+            }
+        }
+        self.environment.add_template_owned(TEMPLATE_NAME, source)
+    }
+
+    /// Belongs to the fingerprint, because boxes that share state must render equal tokens. It is
+    /// empty for most templates.
+    pub fn describe_corrections(&self) -> &str {
+        &self.corrections
     }
 
     /// If so, [`ToolStyle`] has no effect.
@@ -272,10 +319,6 @@ impl ChatTemplate {
             .get_template(TEMPLATE_NAME)?
             .render(Serde(variables))
     }
-}
-
-pub fn reads_date(source: &str) -> bool {
-    source.contains(DATE_FUNCTION) || source.contains(DATE_VARIABLE)
 }
 
 /// `{% generation %}` is an extension of Transformers that marks text for training. It becomes a

@@ -26,6 +26,7 @@ mod tests;
 mod tokenizer;
 mod tool_signature;
 mod worker;
+mod zero_ranges;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -236,7 +237,8 @@ fn load_session(
     let mut hasher = blake3::Hasher::new_derive_key(FINGERPRINT_CONTEXT);
     hasher
         .update(file_digest.as_bytes())
-        .update(report.digest.as_bytes());
+        .update(report.digest.as_bytes())
+        .update(tokenizer.describe_template_corrections().as_bytes());
     let metadata = weights.read_metadata();
 
     let token_bytes = session.sequence().count_cache_bytes_per_token();

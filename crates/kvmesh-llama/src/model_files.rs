@@ -2,13 +2,16 @@
 
 use std::ffi::OsString;
 use std::fs::File;
+use std::io::Read;
 use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
 
 use crate::LoadError;
-use crate::ffi::read_split_count;
+use crate::ffi::{read_split_count, read_tensor_layouts};
+use crate::zero_ranges::ZeroRanges;
 
 const SPLIT_DIGEST_CONTEXT: &str = "kvmesh split model digest 1";
+const READ_BYTES: usize = 1 << 16;
 
 /// Returns `path`, followed by the further files that llama.cpp loads with it. If the header or the
 /// name of `path` is invalid, llama.cpp loads no other file, and reports the error.
@@ -32,7 +35,8 @@ pub fn count_model_bytes(path: &Path) -> u64 {
     metadata.map(|metadata| metadata.len()).sum()
 }
 
-/// The digest of a single file is its BLAKE3 hash, which calibrations record.
+/// The digest of a single file is its BLAKE3 hash, which calibrations record. Fails if a file has a
+/// zero-filled range, since another pass to find those would take seconds on a card.
 pub fn hash_model_files(path: &Path) -> Result<blake3::Hash, LoadError> {
     let paths = list_model_files(path);
     if let [path] = &paths[..] {
@@ -46,10 +50,29 @@ pub fn hash_model_files(path: &Path) -> Result<blake3::Hash, LoadError> {
 }
 
 fn hash_file(path: &Path) -> Result<blake3::Hash, LoadError> {
-    File::open(path)
-        .and_then(|file| Ok(blake3::Hasher::new().update_reader(file)?.finalize()))
-        .map_err(|error| LoadError::Read {
+    let create_read_error = |error| LoadError::Read {
+        path: path.into(),
+        error,
+    };
+    let file = File::open(path).map_err(create_read_error)?;
+    let (mut hasher, mut zero_ranges) = (blake3::Hasher::new(), ZeroRanges::default());
+    let mut bytes = Vec::with_capacity(READ_BYTES);
+    while ((&file).take(READ_BYTES as u64).read_to_end(&mut bytes)).map_err(create_read_error)? > 0
+    {
+        hasher.update(&bytes);
+        zero_ranges.scan_bytes(&bytes);
+        bytes.clear();
+    }
+    // llama.cpp reports an invalid header when it loads the model.
+    let tensors = read_tensor_layouts(path).unwrap_or_default();
+    match zero_ranges.find_damaged_tensor(&tensors) {
+        None => Ok(hasher.finalize()),
+        Some(tensor) => Err(LoadError::InvalidModel {
             path: path.into(),
-            error,
-        })
+            reason: format!(
+                "tensor {} has a zero-filled range, as after an interrupted download; copy the file again",
+                tensor.name
+            ),
+        }),
+    }
 }

@@ -7,7 +7,7 @@ use kvmesh_core::layout::count_common_tokens;
 use kvmesh_engine::{EncodedPrompt, Message, Prompt, PromptChange, PromptError, Role, Tokenizer};
 use serde_json::Value;
 
-use crate::chat_template::{ChatTemplate, ToolStyle};
+use crate::chat_template::{CHATML_TOKENS, ChatTemplate, ToolStyle};
 use crate::ffi::Weights;
 use crate::plain_text::{PlainTextEncoder, find_last_boundary, is_word_end};
 use crate::special_tokens::{SpecialTokens, quote_text, unescape_text};
@@ -19,6 +19,9 @@ const MAX_BYTES_PER_TOKEN: usize = 32;
 const MIN_CONVERSATION_SHARE: f64 = 0.125;
 /// One of each character class that tokenizers distinguish.
 const PROBE_CONTINUATIONS: [&str; 6] = ["", "s", "0", ".", " a", "\n\n\u{4e2d}"];
+const MISSING_TEMPLATE_MESSAGE: &str = "it has no chat template (tokenizer.chat_template), and its \
+    vocabulary lacks ChatML's tokens; convert the model again, or add its template with \
+    `gguf-new-metadata --chat-template-file`";
 
 pub struct LlamaTokenizer {
     weights: Arc<Weights>,
@@ -40,10 +43,14 @@ impl LlamaTokenizer {
             get_text(weights.get_bos_token()),
             get_text(weights.get_eos_token()),
         );
-        let template = ChatTemplate::new(weights.get_chat_template(), &bos_text, &eos_text)
+        let (source, special_tokens) = (weights.get_chat_template(), weights.list_special_tokens());
+        let is_special = |text| special_tokens.iter().any(|token| token.text == text);
+        if source.is_none() && !CHATML_TOKENS.into_iter().all(is_special) {
+            return Err(MISSING_TEMPLATE_MESSAGE.into());
+        }
+        let template = ChatTemplate::new(source, &bos_text, &eos_text)
             .map_err(|error| format!("its chat template cannot be rendered: {error}"))?;
         let reject_vocabulary = |error| format!("its special tokens cannot be indexed: {error}");
-        let special_tokens = weights.list_special_tokens();
         let text_encoder =
             PlainTextEncoder::new(weights.clone(), &special_tokens).map_err(reject_vocabulary)?;
         Ok(Self {
@@ -53,6 +60,10 @@ impl LlamaTokenizer {
             special_tokens: SpecialTokens::new(special_tokens).map_err(reject_vocabulary)?,
             text_encoder,
         })
+    }
+
+    pub fn describe_template_corrections(&self) -> &str {
+        self.template.describe_corrections()
     }
 
     fn encode_chat(

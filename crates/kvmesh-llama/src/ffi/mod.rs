@@ -13,7 +13,7 @@ use llama_cpp_sys_2 as sys;
 
 pub use allocator::{configure_allocator, release_free_memory};
 pub use context::{Context, DecodeOutcome, SCRATCH_SEQUENCE};
-pub use tensors::read_split_count;
+pub use tensors::{TensorLayout, read_split_count, read_tensor_layouts};
 pub use weights::{SpecialToken, Weights};
 
 thread_local! {

@@ -1,6 +1,7 @@
 //! The header of a GGUF file.
 
-use std::ffi::CString;
+use std::ffi::{CStr, CString};
+use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
 use std::ptr::{NonNull, null_mut};
@@ -31,6 +32,35 @@ impl Drop for Header {
     fn drop(&mut self) {
         // SAFETY: the header is valid and is not used again.
         unsafe { sys::gguf_free(self.0.as_ptr()) }
+    }
+}
+
+pub struct TensorLayout {
+    pub name: String,
+    /// Offsets in the file.
+    pub bytes: Range<u64>,
+    pub row_bytes: u64,
+}
+
+pub fn read_tensor_layouts(path: &Path) -> Result<Vec<TensorLayout>, String> {
+    let header = Header::read(path)?;
+    let pointer = header.0.as_ptr();
+    // SAFETY: each index is that of a tensor, whose name ends with NUL and whose shape has 4
+    // elements. The parser has checked that a row is a whole number of its type's blocks.
+    unsafe {
+        let layouts = (0..sys::gguf_get_n_tensors(pointer)).map(|index| {
+            let name = CStr::from_ptr(sys::gguf_get_tensor_name(pointer, index));
+            let start = (sys::gguf_get_data_offset(pointer)
+                + sys::gguf_get_tensor_offset(pointer, index)) as u64;
+            let tensor_type = sys::gguf_get_tensor_type(pointer, index);
+            TensorLayout {
+                name: name.to_string_lossy().into_owned(),
+                bytes: start..start + sys::gguf_get_tensor_size(pointer, index) as u64,
+                row_bytes: sys::ggml_row_size(tensor_type, *sys::gguf_get_tensor_ne(pointer, index))
+                    as u64,
+            }
+        });
+        Ok(layouts.collect())
     }
 }
 

@@ -9,6 +9,7 @@ pub mod generated_model;
 mod invariance;
 mod model_files;
 mod prompts;
+mod refusals;
 mod sampling;
 mod special_tokens;
 mod stored_digests;

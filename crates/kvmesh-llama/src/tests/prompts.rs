@@ -485,6 +485,38 @@ fn template_gets_no_date() {
 }
 
 #[test]
+fn literal_date_is_removed_only_if_it_is_called_today() {
+    for (template, expected_text) in [
+        ("Today Date: 26 July 2024", "Today Date: unknown"),
+        ("Today's date is July 4, 2025", "Today's date is unknown"),
+        (
+            "{% set now = '2025-01-30' %}{{ 'The current date is ' + now }}",
+            "The current date is unknown",
+        ),
+        ("Updated on 2023-10-01", "Updated on 2023-10-01"),
+    ] {
+        let template = format!("{template}{{{{ messages[0].content }}}}").leak();
+        let text = render_prompt(Some(template), &create_chat(".", ""));
+        assert_eq!(text.trim_end(), format!("[1]{expected_text}."));
+    }
+}
+
+#[test]
+fn chat_without_tools_or_documents_gets_no_section_for_them() {
+    for condition in [
+        "tools is not none",
+        "documents is not none",
+        "tools is defined",
+        "tools is iterable and tools | length > 0",
+    ] {
+        let template =
+            format!("{{{{ messages[0].content }}}}{{% if {condition} %}}section{{% endif %}}");
+        let text = render_prompt(Some(template.leak()), &create_chat(".", ""));
+        assert_eq!(text.trim_end(), "[1].", "{condition}");
+    }
+}
+
+#[test]
 fn shortened_tools_are_reported() {
     let native_template = "{% for message in messages %}{{ message.content }}{% endfor %}\
         {% if tools %}{{ tools | tojson }}<tool_call>\"arguments\"{% endif %}";
