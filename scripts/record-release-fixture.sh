@@ -49,13 +49,16 @@ context_tokens = 4096
 thread_count = 2
 state_format = "q8_0"
 default_temperature = 0.0
+follow_rollouts = true
 
 [cache]
 budget_bytes = 100000000
+reuse_pasted_templates = false
 
 [http]
 listen_address = "127.0.0.1:0"
 api_key = "the-api-key-of-the-fixture"
+plain_networks = ["192.0.2.0/24"]
 allowed_origins = ["https://chat.example"]
 allowed_hosts = ["box.example"]
 queue_capacity = 8
@@ -87,9 +90,10 @@ publish_template() {
     rm template.txt
 }
 
+# Omits what does not depend on the files.
 record_command() {
     run_on "$@" --json | jq --compact-output \
-        '{box: $ARGS.positional[0], arguments: $ARGS.positional[1:], output: del(.prefill_time_s?, .kvmesh_wait?)}' \
+        '{box: $ARGS.positional[0], arguments: $ARGS.positional[1:], output: del(.prefill_time_s?, .kvmesh_wait?, .kvmesh?.is_template_current?)}' \
         --args -- "$@" >>commands.jsonl
 }
 
@@ -106,6 +110,8 @@ write_config office 127.86.0.1
 write_config flat 127.86.0.2
 write_config revoked 127.86.0.3
 write_config standalone 127.86.0.4
+# A rollout changes only a key that the box's file lacks.
+sed --in-place '/^neighbor_count/d' flat.toml
 "$binary" init
 for invitation in closed-invitation open-invitation; do
     "$binary" invite $invitation --join-address 127.86.0.1:21436
@@ -123,6 +129,16 @@ publish_template garden plant 20
 run_on office template remove garden --yes
 publish_template laundry washer 20
 publish_template laundry dryer 20 --stage
+run_on office rollout config mesh.neighbor_count=16 --wave-time 1 --yes
+wait_until test -e flat/rollout-state/selections
+wait_until has_json '.node != null' flat status
+mkdir homes
+for home in first second; do
+    jq --null-input --arg text "$(print_text client 40)" --arg home $home \
+        '{model: "house", messages: [{role: "system", content: "\($text)\n\n\($home) home"}]}' >homes/$home.json
+done
+run_on office client publish assistant homes --distinct-homes --yes
+rm -r homes
 print_text recipe 300 >recipes.txt
 run_on flat template share recipes.txt --yes
 print_text chore 20 >chores.txt
@@ -147,10 +163,12 @@ ln --symbolic "$model_path" model.gguf
 "$binary" invite invitation --join-address 127.86.0.1:21436
 run_on office join invitation --label office
 start_boxes office
-printf "The door is red." >house.txt
+# State is saved in slices of 16 tokens.
+house_text="The door is red. The bins are collected on Tuesday, and the gate closes at ten."
+printf %s "$house_text" >house.txt
 run_on office template publish house.txt --yes
 run_on office ask --max-tokens 1 "Hello" \
-    --system "The door is red. The cat is called Oscar, and he sleeps all day on the sofa in the kitchen."
+    --system "$house_text The cat is called Oscar, and he sleeps all day on the sofa in the kitchen."
 wait_until has_json '.node | .shared_block_count > 0 and .private_block_count > 0' office status
 stop_boxes
 popd >/dev/null
@@ -171,6 +189,7 @@ record_command flat template show house
 for name in office flat; do
     record_command $name members
     record_command $name template list
+    record_command $name client list
     record_command $name template show laundry
 done
 stop_boxes
