@@ -304,6 +304,51 @@ fn check_operator_files(fixture_directory: &Path) {
 }
 
 #[test]
+fn operator_replica_restores_every_text() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR"));
+    check_recovery(&root.join("tests/compatibility/0.8.0"));
+}
+
+/// Reads the texts from a box's own files, and then from the replica, after all boxes have lost them.
+fn check_recovery(fixture_directory: &Path) {
+    let mut building = Building::copy_fixture(fixture_directory);
+    let assert_texts = |building: &Building| {
+        for (name, version, first_word) in [
+            ("house", "1", "old1 "),
+            ("house", "2", "rule1 "),
+            ("garden", "1", "plant1 "),
+            ("laundry", "1", "washer1 "),
+        ] {
+            let template =
+                building.run_command("office", &["template", "show", name, "--at", version]);
+            assert!(template.to_string().contains(first_word), "{template}");
+        }
+        let template = building.run_command("office", &["template", "show", "laundry"]);
+        assert!(template.to_string().contains("dryer1 "), "{template}");
+        let profile = building.run_command("office", &["client", "show", "assistant"]);
+        assert!(profile.to_string().contains("client1 "), "{profile}");
+    };
+    building.start_box("office");
+    assert_texts(&building);
+    building.kill_boxes();
+    for box_name in ["office", "flat"] {
+        fs::remove_dir_all(building.get_path(box_name).join("records")).unwrap();
+        building.start_box(box_name);
+    }
+    wait_until("the boxes have met", || {
+        building
+            .list_labels("office")
+            .contains(&"flat".into())
+            .then_some(())
+    });
+    building.run_command(
+        "office",
+        &["quorum", "recover", "--accept-members", "--yes"],
+    );
+    assert_texts(&building);
+}
+
+#[test]
 fn name_of_an_earlier_release_is_listed_with_the_digest_of_its_text() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR"));
     let mut building = Building::copy_fixture(&root.join("tests/compatibility/0.7.0"));
@@ -414,6 +459,9 @@ fn list_undetected_paths(fixture_directory: &Path, paths: &[PathBuf]) -> Vec<Pat
         check_loading(directory);
         check_operator_files(directory);
         check_recorded_commands(directory);
+        if directory.join("operator.key.replica").exists() {
+            check_recovery(directory);
+        }
     };
     run_checks();
     let is_undetected = |path: &&PathBuf| {
