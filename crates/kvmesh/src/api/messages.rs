@@ -80,7 +80,7 @@ pub fn convert_messages(messages: Vec<RequestMessage>) -> Result<Vec<Message>, A
     )?;
     let user_names: BTreeSet<_> = (messages.iter())
         .filter(|message| matches!(message.role, RequestRole::User))
-        .map(|message| &message.name)
+        .map(|message| message.name.as_deref().unwrap_or_default())
         .collect();
     let has_several_users = user_names.len() > 1;
     let messages = messages
@@ -139,7 +139,9 @@ fn convert_message(
     };
     let content = match &message.name {
         // Chat templates render only the role, which would merge the users.
-        Some(name) if has_several_users && role == Role::User => format!("{name}: {content}"),
+        Some(name) if has_several_users && !name.is_empty() && role == Role::User => {
+            format!("{name}: {content}")
+        }
         _ => content,
     };
     let convert_call = |RequestToolCall { id, function }| {
@@ -167,7 +169,9 @@ fn convert_message(
         call_labels,
         result_label: CallLabel {
             id: message.tool_call_id.unwrap_or_default(),
-            name: message.tool_name.or(message.name).unwrap_or_default(),
+            name: (message.tool_name.filter(|name| !name.is_empty()))
+                .or(message.name)
+                .unwrap_or_default(),
         },
     })
 }

@@ -54,6 +54,13 @@ struct ModelFields {
     name: Option<String>,
 }
 
+impl ModelFields {
+    /// Ollama's own client sends both fields, and leaves one empty.
+    fn get_name(&self) -> Option<&str> {
+        (self.model.as_deref().filter(|name| !name.is_empty())).or(self.name.as_deref())
+    }
+}
+
 pub fn create_generation_router() -> Router<Arc<Server>> {
     Router::new()
         .route("/api/chat", post(answer_chat))
@@ -105,9 +112,7 @@ async fn show_model(
     reject_fields(&body, SHOW_FIELDS)?;
     let fields: ModelFields = parse_object(&body)?;
     drop(body);
-    let model = server
-        .look_up_model(fields.model.or(fields.name).as_deref())
-        .await?;
+    let model = server.look_up_model(fields.get_name()).await?;
     let info = server.node.model_info();
     Ok(Json(json!({
         "license": replace_empty_with_unknown(&info.metadata.license),
@@ -134,9 +139,7 @@ async fn pull_model(
     normalize_field_names(&mut body);
     let fields: ModelFields = parse_object(&body)?;
     drop(body);
-    server
-        .look_up_model(fields.model.or(fields.name).as_deref())
-        .await?;
+    server.look_up_model(fields.get_name()).await?;
     Ok(Json(json!({"status": "success"})))
 }
 

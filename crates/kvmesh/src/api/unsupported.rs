@@ -86,8 +86,12 @@ const GENERATION_FIELDS: Fields = &[
     ("width", "0"),
 ];
 
-/// Their other value asks to continue the final message, as a box does if that is the assistant's.
+/// A box continues the final message exactly if that is the assistant's.
 const CONTINUATION_FIELDS: Fields = &[
+    ("add_generation_prompt", "false"),
+    ("continue_final_message", "true"),
+];
+const NEW_TURN_FIELDS: Fields = &[
     ("add_generation_prompt", "true"),
     ("continue_final_message", "false"),
 ];
@@ -157,11 +161,9 @@ pub fn reject_generation_fields(
     for message in messages {
         reject_fields(message, MESSAGE_FIELDS)?;
     }
-    if messages
-        .last()
-        .is_none_or(|last| last["role"] != "assistant")
-    {
-        reject_fields(body, CONTINUATION_FIELDS)?;
+    match messages.last() {
+        Some(last) if last["role"] == "assistant" => reject_fields(body, CONTINUATION_FIELDS)?,
+        _ => reject_fields(body, NEW_TURN_FIELDS)?,
     }
     if !body["chat_template_kwargs"].is_object() {
         reject_fields(body, &[("chat_template_kwargs", "null")])?;

@@ -209,6 +209,39 @@ fn fields_that_request_a_continuation_need_a_final_assistant_message() {
 }
 
 #[test]
+fn fields_that_request_a_new_turn_are_refused_after_an_assistant_message() {
+    let test_box = TestBox::start_default();
+    for (field, value) in [
+        ("continue_final_message", false),
+        ("add_generation_prompt", true),
+    ] {
+        for (role, expected_status) in [("assistant", 400), ("user", 200)] {
+            let request = json!({"messages": [{"role": role, "content": "Hello"}], field: value, "max_tokens": 1});
+            let response = test_box.post_json(CHAT_PATH, &request);
+            assert_eq!(response.status, expected_status, "{request}");
+        }
+    }
+}
+
+#[test]
+fn empty_field_does_not_hide_its_synonym() {
+    let test_box = TestBox::start_default();
+    for path in ["/api/show", "/api/pull"] {
+        let response = test_box.post_json(path, &json!({"model": "", "name": "absent"}));
+        assert_eq!(response.status, 404, "{path}");
+    }
+    let mut messages = create_door_chat("name", &[("back", "locked"), ("front", "open")]);
+    let expected_text = get_answer(&test_box, &messages, ANSWER_TOKENS);
+    for result in &mut messages[2..] {
+        result["tool_name"] = "".into();
+    }
+    assert_eq!(
+        get_answer(&test_box, &messages, ANSWER_TOKENS),
+        expected_text
+    );
+}
+
+#[test]
 fn template_with_the_name_of_the_base_model_is_inserted() {
     let mut test_box = TestBox::start_member("1A", None);
     test_box.publish_text("Be brief.", &[&test_box.write_operator_key()]);
