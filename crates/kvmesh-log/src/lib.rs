@@ -27,4 +27,4 @@ pub use change::Change;
 pub use entry::{Entry, MAX_ENTRY_BYTES};
 pub use id::{EntryId, NameHash};
 pub use kvmesh_records::ZoneId;
-pub use register::{HISTORY_LENGTH, InsertError, Insertion, Register};
+pub use register::{HISTORY_LENGTH, InsertError, Insertion, Register, sort_for_insertion};

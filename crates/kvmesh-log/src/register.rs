@@ -15,6 +15,7 @@ use crate::blob::BlobRef;
 use crate::body::{Key, MAX_LIST_LENGTH};
 use crate::entry::Entry;
 use crate::id::EntryId;
+pub use authors::sort_for_insertion;
 
 /// Replicas keep this many earlier texts of each published template.
 pub const HISTORY_LENGTH: usize = 8;
@@ -260,6 +261,8 @@ impl Register {
 /// Skips the entries that [`Register::insert`] refuses.
 impl Extend<Arc<Entry>> for Register {
     fn extend<T: IntoIterator<Item = Arc<Entry>>>(&mut self, entries: T) {
+        let mut entries = Vec::from_iter(entries);
+        sort_for_insertion(&mut entries);
         for entry in entries {
             let _ = self.insert(entry);
         }

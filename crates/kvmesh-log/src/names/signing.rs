@@ -255,3 +255,28 @@ pub fn sign_kept_names(
     };
     Entry::sign(&operator_key_pair.public_key(), operator_key_pair, body)
 }
+
+/// Marks the empty list of a removal. It is no value of its own, because 0.8.0 could not decode that.
+const REMOVAL_NONCE: [u8; 16] = [u8::MAX; 16];
+
+/// Signs the list that ends all names of `author`, even those of a concurrent list.
+pub fn sign_removal_list(
+    operator_key_pair: &KeyPair,
+    register: &Register,
+    author: NodeId,
+    issued_unix_ms: u64,
+) -> Result<Arc<Entry>, EntryError> {
+    let value = Value::Entries(Vec::new());
+    sign_kept_names(
+        operator_key_pair,
+        register,
+        author,
+        value,
+        issued_unix_ms,
+        REMOVAL_NONCE,
+    )
+}
+
+pub(crate) fn is_list_of_removal(list: &Entry) -> bool {
+    list.body().nonce == REMOVAL_NONCE
+}

@@ -69,6 +69,12 @@ pub fn list_namings(register: &Register) -> Vec<&Arc<Entry>> {
         .collect()
 }
 
+/// Returns the namings of the boxes that are neither members nor have a list of kept names yet.
+pub fn list_parked_namings(register: &Register) -> Vec<Arc<Entry>> {
+    let parked_entries = Register::from_iter(register.iter_parked().cloned());
+    list_namings(&parked_entries).into_iter().cloned().collect()
+}
+
 impl Register {
     /// Returns the blobs that a replica fetches and keeps. It may delete any other.
     pub fn list_required_blobs(&self) -> BTreeSet<BlobRef> {

@@ -1,9 +1,10 @@
 //! Decides which of the members' own entries a register holds.
 //!
-//! The entries of a box that is not listed are *parked*: stored, but neither in effect nor
+//! The entries of a box that is not listed are *parked*: stored, but outside the digest and not
 //! exchanged. Its membership record may be on a damaged segment, or its revocation may have arrived
 //! before its [`Key::KeptNames`]. That entry ends the parking, and deletes what it does not list.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -15,7 +16,17 @@ use crate::blob::BlobRef;
 use crate::body::{Key, Value};
 use crate::entry::Entry;
 use crate::id::{EntryId, NameHash};
+use crate::names::is_list_of_removal;
 use crate::names::retention::select_retained;
+
+/// Puts the lists of kept names first, newest first. In another order, a list could delete a name
+/// that a later list of the same batch admits.
+pub fn sort_for_insertion(entries: &mut [Arc<Entry>]) {
+    entries.sort_by_key(|entry| {
+        let is_list = matches!(entry.body().key, Key::KeptNames(_));
+        Reverse(is_list.then_some(entry.body().version))
+    });
+}
 
 impl Register {
     /// Admits only the entries of `members`, which are in ID order, and the kept names of other boxes.
@@ -51,14 +62,17 @@ impl Register {
 
     /// Like [`Self::iter`], followed by the parked entries.
     pub fn iter_stored(&self) -> impl Iterator<Item = &Arc<Entry>> {
-        self.iter().chain(self.parked_entries.values().flatten())
+        self.iter().chain(self.iter_parked())
+    }
+
+    pub(crate) fn iter_parked(&self) -> impl Iterator<Item = &Arc<Entry>> {
+        self.parked_entries.values().flatten()
     }
 
     /// Like [`Self::list_required_blobs`], with those of the parked entries, which are not fetched.
     pub fn list_stored_blobs(&self) -> BTreeSet<BlobRef> {
-        let parked_entries = self.parked_entries.values().flatten();
         let mut blobs = self.list_required_blobs();
-        blobs.extend(parked_entries.filter_map(|entry| entry.blob()));
+        blobs.extend(self.iter_parked().filter_map(|entry| entry.blob()));
         blobs
     }
 
@@ -79,15 +93,34 @@ impl Register {
         authors
     }
 
-    /// Returns the boxes whose list of kept names is [`Value::AllEntries`].
-    pub fn list_authors_with_open_lists(&self) -> Vec<NodeId> {
+    /// Counts the lists of kept names, including superseded ones.
+    pub fn count_lists(&self) -> usize {
+        let authors = self.list_authors_with_lists().into_iter();
+        authors
+            .map(|author| self.list_entries(&Key::KeptNames(author)).len())
+            .sum()
+    }
+
+    /// Returns the boxes that have a list of kept names, in ID order.
+    pub fn list_authors_with_lists(&self) -> Vec<NodeId> {
         let keys = self.iter_keys(Key::KeptNames(NodeId::default())..);
         keys.map_while(|key| match key {
             Key::KeptNames(author) => Some(*author),
             _ => None,
         })
-        .filter(|author| self.has_open_list(*author))
         .collect()
+    }
+
+    /// Returns the boxes whose list of kept names is [`Value::AllEntries`].
+    pub fn list_authors_with_open_lists(&self) -> Vec<NodeId> {
+        let mut authors = self.list_authors_with_lists();
+        authors.retain(|author| self.has_open_list(*author));
+        authors
+    }
+
+    /// Whether a list of kept names admits no further naming of `author`, even if it is a member.
+    pub fn has_final_list(&self, author: NodeId) -> bool {
+        self.get_effective(&Key::KeptNames(author)).is_some() && !self.has_open_list(author)
     }
 
     /// Returns the entries that `author` has signed, in an unspecified order.
@@ -143,12 +176,15 @@ impl Register {
         }
         // A read of the quorum brings the list without the revocation, so it applies to a member too.
         if let Some(kept_ids) = kept_ids.filter(|_| !self.has_open_list(author)) {
-            // The operator may have listed a name without having seen its withdrawal.
+            // The operator may have listed a name without having seen its withdrawal. An imported
+            // one names no ID, and must outlast the naming that it deletes.
+            let may_end_kept_name = |entry: &Entry| match entry.is_imported() {
+                true => !kept_ids.is_empty(),
+                false => (entry.body().supersedes.iter()).any(|id| kept_ids.contains(id)),
+            };
             entries.retain(|entry| {
-                let body = entry.body();
                 kept_ids.contains(&entry.id())
-                    || (body.value == Value::Removed
-                        && body.supersedes.iter().any(|id| kept_ids.contains(id)))
+                    || (entry.body().value == Value::Removed && may_end_kept_name(entry))
             });
         }
         Some(select_retained(entries))
@@ -191,9 +227,16 @@ impl Register {
         removed_entries
     }
 
-    /// Returns `None` if the operator has listed none. Of concurrent lists, all count.
-    fn list_kept_ids(&self, author: NodeId) -> Option<BTreeSet<EntryId>> {
+    /// Of concurrent lists, all count, unless one is a removal.
+    fn select_lists(&self, author: NodeId) -> &[Arc<Entry>] {
         let heads = self.list_heads(&Key::KeptNames(author));
+        let removal = heads.iter().find(|head| is_list_of_removal(head));
+        removal.map_or(heads, std::slice::from_ref)
+    }
+
+    /// Returns `None` if the operator has listed none.
+    fn list_kept_ids(&self, author: NodeId) -> Option<BTreeSet<EntryId>> {
+        let heads = self.select_lists(author);
         let ids = heads.iter().flat_map(|head| match &head.body().value {
             Value::Entries(ids) => &ids[..],
             _ => &[],
@@ -202,7 +245,7 @@ impl Register {
     }
 
     fn has_open_list(&self, author: NodeId) -> bool {
-        let mut heads = self.list_heads(&Key::KeptNames(author)).iter();
+        let mut heads = self.select_lists(author).iter();
         heads.any(|head| head.body().value == Value::AllEntries)
     }
 

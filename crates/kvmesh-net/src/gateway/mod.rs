@@ -10,8 +10,9 @@ mod server;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kvmesh_log::ZoneId;
+use kvmesh_core::identity::NodeId;
 use kvmesh_log::zones::{Zone, list_deferred_revocations, list_zones};
+use kvmesh_log::{Entry, Key, Value, ZoneId};
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 
@@ -59,7 +60,7 @@ impl Gateway {
         loop {
             let revocations = log.read(|register| list_deferred_revocations(register, zone));
             for (id, revocation) in revocations {
-                if !self.mesh.is_revoked(&id)
+                if (!self.mesh.is_revoked(&id) || self.lacks_list(id, &revocation.kept_names))
                     && let Err(error) = self
                         .mesh
                         .send_request(Request::Restore(revocation.into()))
@@ -70,6 +71,20 @@ impl Gateway {
             }
             _ = changes.changed().await;
         }
+    }
+
+    /// Whether to store the `encoded` list of kept names of the revoked box `id`. An open one must
+    /// not reopen a list that its signer had not seen.
+    fn lacks_list(&self, id: NodeId, encoded: &[u8]) -> bool {
+        Entry::load(&self.mesh.operator_key(), encoded).is_ok_and(|list| {
+            self.mesh.log().read(|register| {
+                let reopens_list =
+                    list.body().value == Value::AllEntries && register.has_final_list(id);
+                list.body().key == Key::KeptNames(id)
+                    && !register.contains(&list.id())
+                    && !reopens_list
+            })
+        })
     }
 
     /// Returns the site's zones in name order, or nothing for a site that never had a second.

@@ -7,7 +7,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::sync::{IdRange, ListResponse, Listing, PeerState, Request, Summary};
-use kvmesh_log::{BlobRef, Entry, EntryError, EntryId, Insertion, MAX_ENTRY_BYTES, roster};
+use kvmesh_log::{
+    BlobRef, Entry, EntryError, EntryId, Insertion, MAX_ENTRY_BYTES, Register, roster,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::calls::CallPolicy;
@@ -221,7 +223,15 @@ impl Log {
                 summary: Some(root.summary),
                 on_roster_page: None,
             };
+            let list_count = self.read(Register::count_lists);
             if is_covered || download_listing(&mut source, Vec::from_iter(root.listing)).await? {
+                // A kept name that has arrived before its list was refused.
+                if pass_index == 0
+                    && self.lock_replica().machine.digest() != summary.digest
+                    && self.read(Register::count_lists) != list_count
+                {
+                    continue;
+                }
                 let mut replica = self.lock_replica();
                 replica.handle_summary(peer, &summary, &[]);
                 replica.machine.record_listing(peer, summary.digest);
@@ -286,6 +296,7 @@ impl Log {
             let entry = Entry::verify_with_blob(&self.operator_key(), encoded, blob).ok()?;
             entries.push((entry.id() == id).then_some(entry)?);
         }
+        kvmesh_log::sort_for_insertion(&mut entries);
         let results = self.insert_entries(Some(peer), &entries, &blobs);
         let mut added_count = 0;
         for (entry, result) in std::iter::zip(&entries, results) {

@@ -119,7 +119,8 @@ impl Replica {
     }
 
     /// Inserts entries from this box's flash.
-    pub fn restore_entries(&mut self, entries: Vec<Arc<Entry>>) {
+    pub fn restore_entries(&mut self, mut entries: Vec<Arc<Entry>>) {
+        kvmesh_log::sort_for_insertion(&mut entries);
         for entry in entries {
             if !self.register.contains(&entry.id()) {
                 self.loaded_ids.insert(entry.id());

@@ -57,7 +57,10 @@ impl Mesh {
         let text_wait = wait_for_text(self, || find_pending_text(self, name), !currency.is_eager());
         // A text that is on flash must not time out after a wait that has lasted until `deadline`.
         let has_text = timeout_at(deadline.max(Instant::now() + POLL_INTERVAL), text_wait).await;
-        Ok(has_text.map_err(|_| TextTimeout)? && is_checked && currency.is_current())
+        Ok(has_text.map_err(|_| TextTimeout)?
+            && is_checked
+            && currency.is_current()
+            && !self.names().is_undecided(name))
     }
 
     /// Returns whether the texts of all client profiles were loaded within [`PROFILE_TIMEOUT`].

@@ -237,6 +237,33 @@ fn removal_is_permanent_and_a_revocation_keeps_only_the_names_that_it_lists() {
 }
 
 #[test]
+fn merge_brings_the_kept_names_that_precede_their_list() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(9), 9).await;
+        cluster.network.kill_node(2);
+        let mut names = Vec::new();
+        for author in [6, 7, 8] {
+            for index in 0..4 {
+                names.push(
+                    name_text(
+                        &cluster.meshes[author],
+                        "number",
+                        &format!("{author} {index}"),
+                    )
+                    .await,
+                );
+            }
+            revoke_keeping_names(&cluster, 0, author).await;
+        }
+        cluster.start_box(2).await;
+        let mesh = &cluster.meshes[2];
+        mesh.log().merge_with(cluster.get_id(0)).await.unwrap();
+        names.retain(|name| !mesh.names().has_name(name));
+        assert_eq!(names, [""; 0]);
+    });
+}
+
+#[test]
 fn damaged_or_unreadable_text_is_downloaded_for_the_request_that_selects_it() {
     for is_damaged in [true, false] {
         run_simulation(async {

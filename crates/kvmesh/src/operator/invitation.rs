@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use super::journal::{Journal, warn_if_unsaved};
-use super::kept_names::LeavingNames;
+use super::kept_names::{LeavingNames, list_departed_authors, reopen_lists};
 use super::membership::{find_member, matches_id_prefix, warn_of_duplicate_labels};
 use super::requests::fetch_snapshot;
 use super::session::{ChangeOptions, OperatorSession};
@@ -339,6 +339,16 @@ fn close_invitation(
             !view.is_invitation_closed(&id) || kept_ids.is_subset(&listed_ids),
             "the invitation is already closed, so its list is fixed; run `kvmesh revoke` for each box"
         );
+        if options.remove_names && view.is_invitation_closed(&id) {
+            // No record tells with which invitation an expelled box had joined.
+            let mut authors = list_departed_authors(view, &session.register);
+            authors.retain(|author| !view.records.is_revoked(author));
+            ensure!(
+                authors.is_empty(),
+                "nothing was changed: the invitation is already closed, so --remove-names ends no name; the expelled boxes {authors:?} have names, \
+                 which `kvmesh revoke ID --remove-names` ends"
+            );
+        }
         let expels_box = kept_ids.contains(&view.box_id) && !listed_ids.contains(&view.box_id);
         if expels_box && session.client.route.is_some() {
             let avoided_ids = [avoided_gateway_ids, &[view.box_id]].concat();
@@ -381,13 +391,28 @@ fn close_invitation(
     confirmation.require_answer(&format!(
         "Admit these boxes ({box_count}) and no others, permanently?"
     ))?;
-    // Another closure may exclude boxes that the question listed as staying.
-    ensure!(
-        view.is_invitation_closed(&id)
-            || !read_without_boxes(&session, &expelled_ids)?.is_invitation_closed(&id),
-        "nothing was changed: another command has closed the invitation {id:?}; check `kvmesh members`"
-    );
-    let closure = session.operator.sign_selective_closure(view, id, is_kept)?;
+    if !view.is_invitation_closed(&id) {
+        read_without_boxes(&mut session, &expelled_ids)?;
+        // Another closure may exclude boxes that the question listed as staying.
+        ensure!(
+            !session.members_view.is_invitation_closed(&id),
+            "nothing was changed: another command has closed the invitation {id:?}; check `kvmesh members`"
+        );
+        let mut new_members = session.members_view.get_members().to_vec();
+        new_members
+            .retain(|new| new.invitation == id && members.iter().all(|old| old.id != new.id));
+        ensure!(
+            is_selective || new_members.is_empty(),
+            "nothing was changed: further boxes have joined with the invitation {id:?} ({}, such as {:?}); repeat the command, or pass --keep",
+            new_members.len(),
+            new_members[0].label
+        );
+        names.add_authors(new_members.iter().map(|member| member.id));
+    }
+    let view = &session.members_view;
+    let mut closure = session.operator.sign_selective_closure(view, id, is_kept)?;
+    // A box that was expelled keeps its key, and can return with another invitation.
+    (closure.entries).extend(reopen_lists(&session, kept_ids)?);
     names.submit_change(&session, closure)?;
     let mut result = json!({"invitation": id, "admitted_box_count": box_count});
     names.extend_result(&mut result);
@@ -400,9 +425,9 @@ fn close_invitation(
 /// Reads the quorum without `expelled_ids`. If the other members are too few, the closure replaces
 /// the set, and the read is optional.
 fn read_without_boxes(
-    session: &OperatorSession,
+    session: &mut OperatorSession,
     expelled_ids: &[PublicKey],
-) -> anyhow::Result<MeshView> {
+) -> anyhow::Result<()> {
     let active = ActiveSets::from_register(&session.register, session.zone);
     let mut excluded_ids = Vec::from_iter(active.collect_members());
     excluded_ids.retain(|id| expelled_ids.contains(id));
@@ -410,5 +435,5 @@ fn read_without_boxes(
         true => session.read_quorum(&excluded_ids)?,
         false => session.try_read_quorum(&excluded_ids),
     }
-    Ok(fetch_snapshot(&session.client)?.members_view)
+    session.adopt_snapshot(fetch_snapshot(&session.client)?)
 }

@@ -1,15 +1,19 @@
 //! Decides what happens to the named templates of the boxes that a command revokes or expels.
 //!
 //! A box can confirm names until the quorum has its revocation. So the revocation keeps all of them,
-//! and the list that admits no further one is signed after a later read.
+//! and the list that admits no further one is signed after a later read. Only a list ends a name.
 
 use std::sync::Arc;
 
 use anyhow::Context;
 use kvmesh_core::identity::NodeId;
-use kvmesh_log::names::{NamedTemplate, is_name_removed, list_author_namings, sign_kept_names};
+use kvmesh_log::names::{
+    NamedTemplate, is_name_removed, list_author_namings, sign_kept_names, sign_removal_list,
+};
 use kvmesh_log::{Change, Entry, EntryId, Key, Register, Value};
+use kvmesh_net::mesh::MeshView;
 use kvmesh_net::operator::ChangeError;
+use kvmesh_net::transport::PROTOCOL_VERSION;
 
 use super::requests::fetch_snapshot;
 use super::session::OperatorSession;
@@ -35,7 +39,22 @@ impl LeavingNames {
             is_removal,
         };
         leaving.update_names(session, &session.register);
+        let members = session.members_view.get_members();
+        if !is_removal
+            && !leaving.authors.is_empty()
+            && (members.iter()).any(|member| member.protocol_version < PROTOCOL_VERSION)
+        {
+            eprintln!(
+                "warning: names and withdrawals that only boxes of 0.7.0 or earlier have are not considered, and their revocation deletes them; \
+                 first run `kvmesh template list` through one of them, and `kvmesh template remove` each kept name that it lacks"
+            );
+        }
         leaving
+    }
+
+    /// Adds boxes that the command expels, although its question has not listed them.
+    pub fn add_authors(&mut self, authors: impl IntoIterator<Item = NodeId>) {
+        self.authors.extend(authors);
     }
 
     /// Confirms `change`, which revokes or expels the authors, and what becomes of their names.
@@ -48,44 +67,92 @@ impl LeavingNames {
         let (register, members) = (&session.register, session.members_view.get_members());
         for &author in &self.authors {
             let stored_lists = register.list_heads(&Key::KeptNames(author));
-            let value = if self.is_removal {
-                let has_entries = !register.list_author_entries(author).is_empty();
-                (has_entries || !stored_lists.is_empty()).then_some(Value::Entries(Vec::new()))
-            } else if members.iter().any(|member| member.id == author) {
-                Some(Value::AllEntries)
-            } else {
-                // A repeated command confirms the earlier list. One of 0.7.0 had none.
-                change.entries.extend_from_slice(stored_lists);
-                None
+            let is_member = members.iter().any(|member| member.id == author);
+            let list = match self.is_removal {
+                true => sign_removal(session, register, author)?,
+                false if is_member || stored_lists.is_empty() => {
+                    sign_list(session, register, author, Value::AllEntries)?
+                }
+                // A repeated command confirms the earlier list.
+                false => {
+                    change.entries.extend_from_slice(stored_lists);
+                    continue;
+                }
             };
-            if let Some(value) = value {
-                change
-                    .entries
-                    .push(sign_list(session, register, author, value)?);
-            }
+            change.entries.push(list);
         }
         let exclusion = session
             .operator
             .sign_exclusion(register, session.zone, &self.authors)?;
         change.entries.extend(exclusion.entries);
-        session.submit_change(change, None)?;
-        self.close_lists(session, exclusion_part).map_err(|error| {
-            ChangeError::Unconfirmed(format!(
-                "the box has left the mesh, but its list of named templates is still open: {error:#}"
-            ))
-            .into()
-        })
+        let site_wide_part = change.select_site_wide_part();
+        session.confirm_change(change, None)?;
+        // The lists concern only this zone, so they do not depend on the others.
+        let site_result = session.update_site(site_wide_part);
+        (self.add_late_authors(session, &exclusion_part))
+            .and_then(|()| self.close_lists(session, exclusion_part))
+            .map_err(|error| {
+                ChangeError::Unconfirmed(format!(
+                    "the box has left the mesh, but its list of named templates is not final: {error:#}"
+                ))
+            })?;
+        site_result
     }
 
-    /// Also closes the lists of interrupted commands. As part of `change`, which revokes or
+    /// Opens a list for each box with names that has joined since the last read, and that the
+    /// closure in `change` has therefore expelled.
+    fn add_late_authors(
+        &mut self,
+        session: &OperatorSession,
+        change: &Change,
+    ) -> anyhow::Result<()> {
+        if !change.has_closure() {
+            return Ok(());
+        }
+        let snapshot = fetch_snapshot(&session.client)?;
+        let register = &snapshot.register;
+        let earlier_authors = list_departed_authors(&session.members_view, &session.register);
+        let mut authors = list_departed_authors(&snapshot.members_view, register);
+        authors.retain(|author| {
+            !earlier_authors.contains(author)
+                && register.list_heads(&Key::KeptNames(*author)).is_empty()
+        });
+        if authors.is_empty() {
+            return Ok(());
+        }
+        let mut change = change.clone();
+        for &author in &authors {
+            let list = sign_list(session, register, author, Value::AllEntries)?;
+            change.entries.push(list);
+        }
+        self.add_authors(authors);
+        session.confirm_change(change, None)
+    }
+
+    fn is_removed(&self, author: NodeId) -> bool {
+        self.is_removal && self.authors.contains(&author)
+    }
+
+    /// Also closes the lists of interrupted commands, and replaces those that a removal had
+    /// missed, which 0.8.0 still counts. As part of `change`, which revokes or
     /// expels the authors, they need no response from the revoked members of the quorum.
     fn close_lists(&mut self, session: &OperatorSession, mut change: Change) -> anyhow::Result<()> {
         let list_open_authors = || -> anyhow::Result<(Vec<NodeId>, Register)> {
             let snapshot = fetch_snapshot(&session.client)?;
-            let members = snapshot.members_view.get_members();
-            let mut authors = snapshot.register.list_authors_with_open_lists();
-            authors.retain(|author| members.iter().all(|member| member.id != *author));
-            Ok((authors, snapshot.register))
+            let (members, register) = (snapshot.members_view.get_members(), snapshot.register);
+            let keeps_names = |author| {
+                let mut lists = register.list_heads(&Key::KeptNames(author)).iter();
+                lists.any(|list| list.body().value != Value::Entries(Vec::new()))
+            };
+            let mut authors = register.list_authors_with_lists();
+            authors.retain(|&author| match self.is_removed(author) {
+                true => keeps_names(author),
+                false => {
+                    !register.has_final_list(author)
+                        && members.iter().all(|member| member.id != author)
+                }
+            });
+            Ok((authors, register))
         };
         let (open_authors, _) = list_open_authors()?;
         let Some(first_author) = open_authors.first() else {
@@ -97,13 +164,16 @@ impl LeavingNames {
         authors.retain(|author| open_authors.contains(author));
         self.update_names(session, &register);
         for author in authors {
-            let ids = list_names(session, &register, author).into_iter();
-            let value = Value::Entries(ids.map(|(id, _)| id).collect());
-            change
-                .entries
-                .push(sign_list(session, &register, author, value)?);
+            let list = match self.is_removed(author) {
+                true => sign_removal(session, &register, author)?,
+                false => {
+                    let ids = list_kept_ids(session, &register, author);
+                    sign_list(session, &register, author, Value::Entries(ids))?
+                }
+            };
+            change.entries.push(list);
         }
-        session.submit_change(change, None)
+        session.confirm_change(change, None)
     }
 
     /// Prints the names that `register` adds.
@@ -142,6 +212,41 @@ impl LeavingNames {
     }
 }
 
+/// Returns the boxes that have names in `register`, and that `view` does not list.
+pub fn list_departed_authors(view: &MeshView, register: &Register) -> Vec<NodeId> {
+    let (mut authors, members) = (register.list_authors(), view.get_members());
+    authors.retain(|&author| {
+        members.iter().all(|member| member.id != author)
+            && !list_author_namings(register, author).is_empty()
+    });
+    authors
+}
+
+/// Signs an open list for each of `authors` that has a final one, so that it can name texts again.
+pub fn reopen_lists(
+    session: &OperatorSession,
+    authors: impl IntoIterator<Item = NodeId>,
+) -> anyhow::Result<Vec<Arc<Entry>>> {
+    // This computer may also have a list that has never reached a box.
+    let register = fetch_snapshot(&session.client)?.register;
+    (authors.into_iter())
+        .filter(|author| register.has_final_list(*author))
+        .map(|author| sign_list(session, &register, author, Value::AllEntries))
+        .collect()
+}
+
+fn list_kept_ids(session: &OperatorSession, register: &Register, author: NodeId) -> Vec<EntryId> {
+    let names = list_names(session, register, author).into_iter();
+    let mut ids = Vec::from_iter(names.map(|(id, _)| id));
+    if !ids.is_empty() {
+        // Later releases keep these anyway, and 0.8.0 must have the same entries.
+        let mut withdrawals = register.list_author_entries(author);
+        withdrawals.retain(|entry| entry.is_imported() && entry.body().value == Value::Removed);
+        ids.extend(withdrawals.iter().map(|entry| entry.id()));
+    }
+    ids
+}
+
 /// Returns the usable names of `author`, each with its entry.
 fn list_names(
     session: &OperatorSession,
@@ -178,4 +283,18 @@ pub fn sign_list(
     let (time_ms, nonce) = (get_unix_time_ms(), rand::random());
     sign_kept_names(key_pair, register, author, value, time_ms, nonce)
         .context("cannot list the named templates")
+}
+
+pub fn sign_removal(
+    session: &OperatorSession,
+    register: &Register,
+    author: NodeId,
+) -> anyhow::Result<Arc<Entry>> {
+    sign_removal_list(
+        session.operator.key_pair(),
+        register,
+        author,
+        get_unix_time_ms(),
+    )
+    .context("cannot end the named templates")
 }

@@ -5,14 +5,16 @@ use std::sync::Arc;
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::Args;
 use kvmesh_core::identity::PublicKey;
-use kvmesh_log::zones::{DeferredRevocation, Zone, sign_deferred_revocation};
-use kvmesh_log::{Value, ZoneId};
+use kvmesh_log::zones::{
+    DeferredRevocation, Zone, list_deferred_revocations, sign_deferred_revocation,
+};
+use kvmesh_log::{Entry, Key, Register, Value, ZoneId};
 use kvmesh_net::mesh::{Member, MeshView};
 use kvmesh_net::operator::ChangeError;
 use serde_json::json;
 
 use super::invitation::{count_boxes, record_invitations};
-use super::kept_names::{LeavingNames, sign_list};
+use super::kept_names::{LeavingNames, list_departed_authors, sign_list, sign_removal};
 use super::requests::fetch_snapshot;
 use super::session::{ChangeOptions, OperatorSession, record_members};
 use super::site::{Site, ZoneOption, select_reachable_zones};
@@ -46,6 +48,18 @@ pub struct RevokeOptions {
     zone: ZoneOption,
     #[command(flatten)]
     change_options: ChangeOptions,
+}
+
+impl RevokeOptions {
+    /// Returns the command that repeats this one for the box `id`.
+    fn format_command(&self, id: PublicKey) -> String {
+        let option = if self.remove_names {
+            " --remove-names"
+        } else {
+            ""
+        };
+        format!("kvmesh revoke {id}{option}")
+    }
 }
 
 pub fn matches_id_prefix(id: &PublicKey, prefix: &str) -> bool {
@@ -153,6 +167,12 @@ pub fn find_member(view: &MeshView, target: &str) -> anyhow::Result<Arc<Member>>
     }
 }
 
+/// Returns the revoked box, or the expelled box with names, whose ID starts with `target`.
+fn find_former_member(view: &MeshView, register: &Register, target: &str) -> Option<PublicKey> {
+    let ids = view.get_revoked_boxes().into_iter();
+    (ids.chain(list_departed_authors(view, register))).find(|id| matches_id_prefix(id, target))
+}
+
 /// Opens a session in the zone of the box that `options` names, through any other box.
 fn open_revocation_session(options: &RevokeOptions) -> anyhow::Result<OperatorSession> {
     let (target, change_options) = (&options.target, &options.change_options);
@@ -170,7 +190,7 @@ fn open_revocation_session(options: &RevokeOptions) -> anyhow::Result<OperatorSe
             || zone.snapshot.as_ref().is_ok_and(|snapshot| {
                 let view = &snapshot.members_view;
                 !list_matching_members(view, target).is_empty()
-                    || (view.get_revoked_boxes().iter()).any(|id| matches_id_prefix(id, target))
+                    || find_former_member(view, &snapshot.register, target).is_some()
             })
     })?;
     let mut gateway_id =
@@ -197,7 +217,8 @@ fn open_revocation_session(options: &RevokeOptions) -> anyhow::Result<OperatorSe
             defer_revocation(options, zone, id)?;
             Err(ChangeError::Unconfirmed(format!(
                 "the other zones no longer admit the box, but its own has not revoked it: {error:#}. \
-                 It does once another gateway responds. Repeat `kvmesh revoke {id}` then, or now with the --url of a box in that zone"
+                 It does once another gateway responds. Repeat `{}` then, or now with the --url of a box in that zone",
+                options.format_command(id)
             ))
             .into())
         }
@@ -232,13 +253,22 @@ fn defer_revocation(options: &RevokeOptions, zone: ZoneId, id: PublicKey) -> any
     ))?;
     let session = OperatorSession::open(&options.change_options, false)?;
     let (operator, register) = (&session.operator, &session.register);
-    let names = match options.remove_names {
-        true => Value::Entries(Vec::new()),
-        false => Value::AllEntries,
+    // On boxes of 0.8.0, a removal ends only the lists that it supersedes.
+    let mut zone_register = session.load_zone_replica(zone)?;
+    let revocations = list_deferred_revocations(register, zone).into_iter();
+    zone_register.extend(
+        revocations.flat_map(|(_, revocation)| {
+            Entry::load(&operator.public_key(), &revocation.kept_names)
+        }),
+    );
+    let list = match zone_register.get_effective(&Key::KeptNames(id)) {
+        _ if options.remove_names => sign_removal(&session, &zone_register, id)?,
+        Some(list) => list.clone(),
+        None => sign_list(&session, &zone_register, id, Value::AllEntries)?,
     };
     let revocation = DeferredRevocation {
         record: operator.sign_revocation(id)?.encoded,
-        kept_names: sign_list(&session, register, id, names)?.encoded().clone(),
+        kept_names: list.encoded().clone(),
     };
     let mut change = operator.sign_exclusion(register, zone, &[id])?;
     let entry = sign_deferred_revocation(operator.key_pair(), zone, id, revocation)?;
@@ -250,8 +280,7 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
     let mut session = open_revocation_session(&options)?;
     let (view, target) = (&session.members_view, &options.target);
     // An unconfirmed revocation can be repeated by ID.
-    let revoked_id =
-        (view.get_revoked_boxes().into_iter()).find(|id| matches_id_prefix(id, target));
+    let revoked_id = find_former_member(view, &session.register, target);
     let member = find_member(view, target);
     let (id, member) = match (member, target.parse().ok().or(revoked_id)) {
         (Ok(member), _) => (member.id, Some(member)),
@@ -292,7 +321,7 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
     record_invitations(&session.journal, view);
     names
         .submit_change(&session, change)
-        .with_context(|| format!("repeat `kvmesh revoke {id}`"))?;
+        .with_context(|| format!("repeat `{}`", options.format_command(id)))?;
     if let Some(member) = member
         .as_ref()
         .filter(|member| !view.is_invitation_closed(&member.invitation))

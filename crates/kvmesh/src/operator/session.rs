@@ -14,7 +14,7 @@ use kvmesh_core::identity::PublicKey;
 use kvmesh_log::legacy::import_closures;
 use kvmesh_log::roster::list_closures;
 use kvmesh_log::templates::EditBase;
-use kvmesh_log::{BlobRef, Change, Key, Register, SetPhase, Value, ZoneId};
+use kvmesh_log::{BlobRef, Change, Entry, Key, Register, SetPhase, Value, ZoneId};
 use kvmesh_net::log::QUORUM_TIMEOUT;
 use kvmesh_net::mesh::{
     KnownMembers, MeshError, MeshView, Operator, REPLICA_COUNT, Record, SignedChange,
@@ -23,6 +23,7 @@ use kvmesh_net::operator::{ChangeError, Snapshot, read_quorum, restore_change};
 use kvmesh_net::transport::PROTOCOL_VERSION;
 
 use super::journal::{Journal, warn_if_unsaved};
+use super::kept_names::{list_departed_authors, sign_list};
 use super::progress::wait_for_quorum;
 use super::replica::{PendingEntries, Replica};
 use super::requests::{fetch_blob, fetch_snapshot};
@@ -312,7 +313,7 @@ impl OperatorSession {
     }
 
     /// Like [`Self::submit_change`], in this zone alone.
-    fn confirm_change(&self, change: Change, base: Option<EditBase>) -> anyhow::Result<()> {
+    pub fn confirm_change(&self, change: Change, base: Option<EditBase>) -> anyhow::Result<()> {
         if base.is_some() {
             // The box may have been paused since the last read.
             self.read_quorum(&[])?;
@@ -383,13 +384,14 @@ impl OperatorSession {
     /// Hands the box the revocations, the closures and then the other entries that only this computer has.
     pub fn restore_replica(&self) -> anyhow::Result<()> {
         let mut changes = Vec::new();
+        let snapshot = fetch_snapshot(&self.client)?;
         if !self.missing_revocations.is_empty() {
             changes.push(Change {
                 records: self.missing_revocations.clone(),
+                entries: self.sign_missing_lists(&snapshot)?,
                 ..Change::default()
             });
         }
-        let snapshot = fetch_snapshot(&self.client)?;
         if !self
             .old_closures
             .entries
@@ -401,6 +403,31 @@ impl OperatorSession {
         changes.extend(self.list_missing_changes(&snapshot, is_roster_key)?);
         changes.extend(self.list_missing_changes(&snapshot, |key| !is_roster_key(key))?);
         self.restore_changes(&changes)
+    }
+
+    /// Keeps the names of the boxes that only the program of 0.7.0 has revoked so far.
+    fn sign_missing_lists(&self, snapshot: &Snapshot) -> anyhow::Result<Vec<Arc<Entry>>> {
+        let register = self.merge_replica(snapshot.register.clone())?;
+        let members = snapshot.members_view.get_members();
+        let mut authors = list_departed_authors(&self.members_view, &register);
+        authors.retain(|&author| {
+            self.members_view.records.is_revoked(&author)
+                && members.iter().any(|member| member.id == author)
+                && register.list_heads(&Key::KeptNames(author)).is_empty()
+        });
+        let sign_open_list = |author| sign_list(self, &register, author, Value::AllEntries);
+        authors.into_iter().map(sign_open_list).collect()
+    }
+
+    /// Returns this computer's entries for another `zone`.
+    pub fn load_zone_replica(&self, zone: ZoneId) -> anyhow::Result<Register> {
+        let directory = self.replica.directory.clone();
+        Replica {
+            directory,
+            zone,
+            ..self.replica
+        }
+        .load_register()
     }
 
     /// Copies the operator's entries and texts from the box.

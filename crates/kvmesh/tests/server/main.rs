@@ -23,6 +23,7 @@ mod failures;
 mod file_errors;
 mod harness;
 mod interrupted_commands;
+mod kept_names;
 mod known_faults;
 mod limits;
 mod named_templates;

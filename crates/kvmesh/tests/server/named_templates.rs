@@ -14,13 +14,13 @@ use crate::harness::{CHAT_PATH, TestBox, create_chat_request, create_text, wait_
 
 const NAMING_PATH: &str = "/admin/named-templates";
 
-fn name_text(test_box: &TestBox, text: &str) -> String {
+pub fn name_text(test_box: &TestBox, text: &str) -> String {
     let path = test_box.write_file("recipes.txt", text);
     let result = test_box.run_json_command(&["template", "name", &path, "--yes"]);
     result["name"].as_str().unwrap().to_owned()
 }
 
-fn wait_for_entries(test_box: &TestBox, expected_count: usize) {
+pub fn wait_for_entries(test_box: &TestBox, expected_count: usize) {
     wait_until("the box lists the named templates", || {
         (test_box.get_json(NAMING_PATH).as_array()?.len() == expected_count).then_some(())
     });
@@ -173,7 +173,7 @@ fn invalid_or_unauthorized_naming_is_refused() {
 }
 
 /// Returns an office box, and `resident_count` other boxes with the labels "1A", "1B" and so on.
-fn start_building(resident_count: usize) -> (TestBox, Vec<TestBox>) {
+pub fn start_building(resident_count: usize) -> (TestBox, Vec<TestBox>) {
     let office = TestBox::start_member("office", None);
     let labels = ('A'..)
         .take(resident_count)

@@ -6,6 +6,7 @@ use serde_json::{Value, json};
 
 use crate::confirmed_changes::start_boxes;
 use crate::harness::{CHAT_PATH, TestBox, create_text, wait_until};
+use crate::named_templates::{name_text, wait_for_entries};
 
 struct Site {
     main_boxes: Vec<TestBox>,
@@ -284,6 +285,23 @@ fn revocation_in_an_unreachable_zone_takes_effect_when_a_gateway_returns() {
     site.east_boxes[0].start_process();
     let result = site.run_command(&["revoke", id, "--yes"]);
     assert_eq!(result["kept_names"].as_array().unwrap().len(), 1);
+}
+
+#[test]
+fn saved_removal_ends_the_names_of_a_box_that_was_already_revoked() {
+    let mut site = Site::start(5);
+    name_text(&site.east_boxes[4], "Cook.");
+    let result = site.run_command(&["revoke", "4A", "--zone", "east", "--yes"]);
+    wait_for_entries(&site.east_boxes[2], 1);
+    for gateway in &mut site.east_boxes[..2] {
+        gateway.stop_process(Signal::KILL);
+    }
+    let id = result["id"].as_str().unwrap();
+    let options = ["--zone=east", "--allow-unlisted", "--remove-names", "--yes"];
+    let repetition = format!("kvmesh revoke {id} --remove-names");
+    site.assert_failure(&[&["revoke", id], &options[..]].concat(), 3, &repetition);
+    site.east_boxes[1].start_process();
+    wait_for_entries(&site.east_boxes[2], 0);
 }
 
 #[test]

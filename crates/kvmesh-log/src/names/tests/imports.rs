@@ -130,3 +130,23 @@ fn pending_name_is_signed_once_and_yields_to_the_records_with_its_tag() {
         &["soup"],
     );
 }
+
+#[test]
+fn withdrawal_that_the_operator_had_not_seen_ends_a_kept_name() {
+    let [soup, withdrawal, cake] = [(24, 1, "soup"), (24, 2, ""), (25, 1, "cake")]
+        .map(|(slot, version, text)| import_text(slot, version, text));
+    let (author, ids) = (create_key_pair(1).public_key(), vec![soup.id(), cake.id()]);
+    let value = crate::Value::Entries(ids);
+    let list = sign_kept_names(
+        &create_key_pair(0),
+        &Register::default(),
+        author,
+        value,
+        0,
+        [0; 16],
+    );
+    assert_texts(
+        &[soup.clone(), list.unwrap(), withdrawal, cake, soup],
+        &["cake"],
+    );
+}

@@ -124,3 +124,43 @@ fn open_list_admits_the_names_that_the_operator_had_missed_until_it_is_closed() 
     assert!(is_named(&office, "soup") && !is_named(&office, "cake"));
     assert_eq!(office.list_authors_with_open_lists(), []);
 }
+
+fn sign_open_list(register: &Register) -> Arc<Entry> {
+    let author = create_key_pair(1).public_key();
+    sign_kept_names(
+        &create_key_pair(0),
+        register,
+        author,
+        Value::AllEntries,
+        9,
+        [0; 16],
+    )
+    .unwrap()
+}
+
+#[test]
+fn removal_ends_the_names_of_every_concurrent_list() {
+    let mut card = Card::new(1);
+    let naming = card.name_text("soup").unwrap();
+    let (base, author) = (&card.register, card.key_pair.public_key());
+    let removal = sign_removal_list(&create_key_pair(0), base, author, 5).unwrap();
+    for list in [sign_open_list(base), sign_list(base, &[&naming])] {
+        let mut register = Register::from_iter([list, removal.clone()]);
+        assert_eq!(register.insert(naming.clone()), Ok(Insertion::Obsolete));
+        assert!(register.has_final_list(author));
+    }
+}
+
+#[test]
+fn name_that_follows_a_reopened_list_is_loaded_in_any_order() {
+    let mut card = Card::new(1);
+    let final_list = sign_list(&card.register, &[]);
+    card.register.extend([final_list.clone()]);
+    let open_list = sign_open_list(&card.register);
+    card.register.extend([open_list.clone()]);
+    let mut entries = [card.name_text("soup").unwrap(), final_list, open_list];
+    for _ in 0..entries.len() {
+        assert!(is_named(&Register::from_iter(entries.clone()), "soup"));
+        entries.rotate_left(1);
+    }
+}

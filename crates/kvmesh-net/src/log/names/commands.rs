@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kvmesh_log::names::{NameCommand, NameError, NamedTemplate};
 use kvmesh_log::quorum::NoQuorum;
-use kvmesh_log::{Change, Entry, EntryId, Key, Register, Value};
+use kvmesh_log::{Change, Entry, EntryId, Register, Value};
 use rand::RngExt;
 use tokio::sync::MappedMutexGuard;
 use tokio::sync::MutexGuard;
@@ -126,8 +126,7 @@ impl Names {
         let members = self.log().directory().list_members();
         let local_id = self.log().local_id();
         // This box may have the list of its kept names without its revocation.
-        let has_list =
-            |register: &Register| register.get_effective(&Key::KeptNames(local_id)).is_some();
+        let has_list = |register: &Register| register.has_final_list(local_id);
         if !members.iter().any(|member| member.id == local_id) || self.log().read(has_list) {
             return Err(NameError::NotMember);
         }

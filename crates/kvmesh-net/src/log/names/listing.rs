@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
-use kvmesh_log::names::{NAME_SEPARATOR, NamedTemplate, is_name_removed, list_namings};
-use kvmesh_log::{BlobRef, Entry, NameHash};
+use kvmesh_log::names::{
+    NAME_SEPARATOR, NamedTemplate, is_name_removed, list_namings, list_parked_namings,
+};
+use kvmesh_log::{BlobRef, Entry, NameHash, Register};
 use tokio::time::{sleep, timeout};
 
 use super::Names;
@@ -55,14 +57,23 @@ fn get_author(naming: &Entry) -> NodeId {
     author.expect("a naming has an author")
 }
 
+/// Only the operator's list ends the names of a box that has left, so parked ones stay in use.
+/// An imported one waits for that list, because a revocation of 0.7.0 has ended it without one.
+fn list_usable_namings(register: &Register) -> Vec<Arc<Entry>> {
+    let mut parked_namings = list_parked_namings(register);
+    parked_namings.retain(|naming| !naming.is_imported());
+    let namings = list_namings(register).into_iter().cloned();
+    namings.chain(parked_namings).collect()
+}
+
 impl Names {
     /// Returns the names whose texts this box has, in name order.
     pub fn list_names(&self) -> Vec<ListedName> {
         let local_id = self.log().local_id();
         let former_templates = self.list_former_templates();
         let mut names: Vec<_> = self.log().read(|register| {
-            let headers = self.0.headers.lock();
-            let stored_names = list_namings(register).into_iter().filter_map(|naming| {
+            let (namings, headers) = (list_usable_namings(register), self.0.headers.lock());
+            let stored_names = namings.iter().filter_map(|naming| {
                 let (name, size_bytes) = headers.get(&get_blob(naming))?.clone()?;
                 // Anyone can refer to another name's blob.
                 (naming.body().key.get_name_hash() == Some(NameHash::compute(&name)))
@@ -89,8 +100,19 @@ impl Names {
         !self.list_offers(name).is_empty() || self.get_former_name(name).is_some()
     }
 
+    /// Whether only boxes that have left offer `name`, and this box lacks their lists of kept names.
+    pub fn is_undecided(&self, name: &str) -> bool {
+        let list_listed = |register: &_| list_namings(register).into_iter().cloned().collect();
+        !self.select_offers(name, list_parked_namings).is_empty()
+            && self.select_offers(name, list_listed).is_empty()
+    }
+
     /// Returns the blob to wait for, if `name` is in effect and this box has yet to get its text.
     pub fn get_pending_text(&self, name: &str) -> Option<BlobRef> {
+        // The text of a parked naming is not downloaded.
+        if self.is_undecided(name) {
+            return None;
+        }
         let blobs = self
             .list_offers(name)
             .into_iter()
@@ -134,7 +156,10 @@ impl Names {
     }
 
     async fn try_read_template(&self, name: &str) -> Result<Option<SelectedName>, TextUnavailable> {
-        let mut result = Ok(None);
+        let mut result = match self.is_undecided(name) {
+            true => Err(TextUnavailable),
+            false => Ok(None),
+        };
         for naming in self.list_offers(name) {
             match self.read_naming(&naming).await {
                 Ok(Some(template)) => {
@@ -161,15 +186,23 @@ impl Names {
 
     /// Returns each author's naming of `name`, unless the operator has removed it.
     fn list_offers(&self, name: &str) -> Vec<Arc<Entry>> {
+        self.select_offers(name, list_usable_namings)
+    }
+
+    fn select_offers(
+        &self,
+        name: &str,
+        list_candidates: impl Fn(&Register) -> Vec<Arc<Entry>>,
+    ) -> Vec<Arc<Entry>> {
         if !name.contains(NAME_SEPARATOR) {
             return Vec::new();
         }
         let name_hash = NameHash::compute(name);
         self.log().read(|register| {
-            let mut namings = list_namings(register);
+            let mut namings = list_candidates(register);
             namings.retain(|naming| naming.body().key.get_name_hash() == Some(name_hash));
             namings.retain(|_| !is_name_removed(register, name_hash));
-            namings.into_iter().cloned().collect()
+            namings
         })
     }
 
@@ -205,9 +238,7 @@ impl Names {
 
     /// Returns false if a read has failed.
     async fn read_all_headers(&self) -> bool {
-        let mut namings: Vec<_> = self
-            .log()
-            .read(|register| list_namings(register).into_iter().cloned().collect());
+        let mut namings = self.log().read(list_usable_namings);
         {
             let blobs: BTreeSet<_> = namings.iter().map(|naming| get_blob(naming)).collect();
             let mut headers = self.0.headers.lock();

@@ -131,7 +131,8 @@ impl Mesh {
 
     fn create_snapshot(&self) -> Response {
         let (entries, mut missing_blobs): (_, Vec<_>) = self.log().read(|register| {
-            let entries = register.iter().map(|entry| entry.encoded().clone());
+            // The parked entries show a command which names still need a list.
+            let entries = register.iter_stored().map(|entry| entry.encoded().clone());
             (
                 entries.collect(),
                 Vec::from_iter(register.list_required_blobs()),

@@ -122,6 +122,25 @@ fn box_that_missed_an_old_revocation_revives_none_of_its_names() {
 }
 
 #[test]
+fn request_for_an_imported_name_waits_for_the_list_of_its_revoked_author() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(5), 5).await;
+        sleep_seconds(30).await;
+        let record = sign_named_slot(&cluster, 4, FIRST_NAMED_SLOT, 1, create_body("soup"));
+        add_old_records(&cluster, 3, &[record]).await;
+        cluster.start_box(3).await;
+        wait_for_entries(&cluster, 1).await;
+        let mesh = &cluster.meshes[0];
+        let name = mesh.names().list_names()[0].name.clone();
+        cluster.revoke_box(0, 4).await;
+        assert!(mesh.names().read_template(&name).await.is_err());
+        let (text, ()) =
+            futures::join!(find_text(mesh, &name), revoke_keeping_names(&cluster, 0, 4));
+        assert_eq!(text.unwrap(), "soup");
+    });
+}
+
+#[test]
 fn pending_commands_are_imported_once_and_a_backup_undoes_no_later_withdrawal() {
     run_simulation(async {
         let mut cluster = Cluster::start(LinkConfig::flat(3), 3).await;
