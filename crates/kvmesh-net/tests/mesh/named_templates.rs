@@ -11,7 +11,7 @@ use std::cell::Cell;
 
 use bytes::Bytes;
 use kvmesh_log::Change;
-use kvmesh_log::names::{list_author_namings, sign_kept_names};
+use kvmesh_log::names::{list_author_namings, sign_kept_names, sign_removal_list};
 use kvmesh_log::templates::sign_name_removal;
 use kvmesh_net::log::names::{NamedTemplate, NamingError};
 use kvmesh_net::mesh::{Credentials, Mesh};
@@ -72,6 +72,18 @@ async fn revoke_keeping_names(cluster: &Cluster, index: usize, revoked_index: us
     let mut change = Change::from(operator.sign_revocation(author).unwrap());
     change.entries.push(list.unwrap());
     operator.submit_change(mesh, &change, None).await.unwrap();
+}
+
+/// Like [`revoke_keeping_names`], with `--remove-names`.
+async fn revoke_removing_names(cluster: &Cluster, index: usize, revoked_index: usize) {
+    let (operator, author) = (&cluster.operator, cluster.get_id(revoked_index));
+    let list = sign_removal_list(operator.key_pair(), &Default::default(), author, 0);
+    let mut change = Change::from(operator.sign_revocation(author).unwrap());
+    change.entries.push(list.unwrap());
+    (operator
+        .submit_change(&cluster.meshes[index], &change, None)
+        .await)
+        .unwrap();
 }
 
 async fn wait_for_entries(cluster: &Cluster, expected_count: usize) {
@@ -203,7 +215,7 @@ fn removal_is_permanent_and_a_revocation_keeps_only_the_names_that_it_lists() {
             .unwrap();
         // The box 3 misses both revocations, and accepts a further name.
         cluster.network.kill_node(3);
-        cluster.revoke_box(0, 5).await;
+        revoke_removing_names(&cluster, 0, 5).await;
         cluster.network.kill_node(4);
         revoke_keeping_names(&cluster, 0, 4).await;
         cluster

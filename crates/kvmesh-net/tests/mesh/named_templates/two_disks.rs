@@ -225,8 +225,7 @@ fn names_of_two_disks_both_last_until_their_own_withdrawals() {
             }
             cluster.start_box(5).await;
             assert_texts_after_heal(&cluster, &[texts[1 - index]]).await;
-            // Like a revocation of 0.7.0, it lists no name.
-            cluster.revoke_box(1, 0).await;
+            revoke_removing_names(&cluster, 1, 0).await;
             (cluster.wait_until(1..6, 60, |mesh| mesh.names().list_names().is_empty())).await;
         });
     }
