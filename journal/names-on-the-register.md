@@ -46,7 +46,7 @@ The author's debt also stays in its file: the receivers keep running while it re
 
 ## Boxes that are not members
 
-An entry is valid only if its author is a member, or the operator has [kept it](bugs/L52-revocation-deletes-names.md). The member list is a separate set, so a replica *parks* the entries of an unlisted author: they stay on flash, outside the digest.
+An entry is valid only if its author is a member, or the operator has [kept it](bugs/L52-revocation-deletes-names.md). The member list is a separate set, so a replica *parks* the entries of an unlisted author: they stay on flash, outside the digest, and [in use](departed-authors.md).
 Deleting them would lose the last copy beside a damaged member list, and every name whose revocation arrives before its list.
 For the same reason, a peer confirms a name only once the author's membership record is on its flash. Without that, `name_and_withdrawal_survive_a_power_cut_without_their_author` failed.
 
