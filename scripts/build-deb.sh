@@ -63,12 +63,12 @@ install -D --strip --strip-program "$cpu-linux-gnu-strip" "$binary" "$root/usr/b
 install -D -t "$root/usr/libexec/kvmesh" packaging/debian/{prepare-data-directory,personalize-card}
 install -D -t "$root/usr/sbin" packaging/debian/kvmesh-prepare-image
 install -D -m 644 -t "$root/lib/systemd/system" packaging/debian/*.service
-install -D -m 644 -t "$root/etc/kvmesh" packaging/debian/kvmesh.toml
+install -d "$root/etc/kvmesh"
+install -D -m 644 -t "$root/usr/share/kvmesh" packaging/debian/kvmesh.toml
 install -D -m 644 -t "$root/usr/share/doc/kvmesh" docs/*.md CHANGELOG.md packaging/debian/copyright
 cat LICENSE-MIT >>"$root/usr/share/doc/kvmesh/copyright"
 gzip -9n <CHANGELOG.md >"$root/usr/share/doc/kvmesh/changelog.gz"
 install -D -t "$root/DEBIAN" packaging/debian/{postinst,prerm,postrm}
-echo /etc/kvmesh/kvmesh.toml >"$root/DEBIAN/conffiles"
 (cd "$root" && find lib usr -type f -exec md5sum {} + >DEBIAN/md5sums)
 
 package_id=$(cargo pkgid -p kvmesh)

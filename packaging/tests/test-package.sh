@@ -7,6 +7,9 @@ root=$(mktemp -d)
 trap 'rm -rf "$root"' EXIT
 dpkg-deb --extract "$1" "$root"
 
+# dpkg stops an upgrade at a prompt if both the package and the box have changed a conffile.
+[ "$(dpkg-deb --ctrl-tarfile "$1" | tar --list | grep --count conffiles)" = 0 ]
+
 # Two copies of one image end up with different SSH host keys and host names.
 for card in "$root"/card{1,2}; do
     mkdir -p "$card"/etc/{ssh,kvmesh}
