@@ -1,9 +1,11 @@
 fn main() {
-    let source_path = "src/ffi/try_tokenize.cpp";
-    println!("cargo::rerun-if-changed={source_path}");
+    let source_paths = ["src/ffi/context_memory.cpp", "src/ffi/try_tokenize.cpp"];
+    for path in source_paths {
+        println!("cargo::rerun-if-changed={path}");
+    }
     cc::Build::new()
         .cpp(true)
         .std("c++17")
-        .file(source_path)
-        .compile("try_tokenize");
+        .files(source_paths)
+        .compile("llama_wrappers");
 }

@@ -533,6 +533,10 @@ impl<'a, S: Simd> Pass<'a, S> {
         let (simd, token_count, output) =
             (self.simd, self.count_tokens(), &self.model.network.output);
         let Buffers { inputs, logits, .. } = &mut *self.buffers;
+        // A long draft's logits take 10 MB, which a full context needs.
+        if logits.0.len() != token_count * 2 * output.matrix.count_tiles() {
+            *logits = Rows::default();
+        }
         let logits = logits.get_output(&output.matrix, token_count);
         let operands = Operands {
             weights: self.model.weights(),

@@ -28,7 +28,7 @@ mod state;
 
 pub use cache::SLICE_TOKENS;
 pub use evaluator::{EvaluateError, Evaluator, LayerHook};
-pub use loader::LoadError;
+pub use loader::{LoadError, ModelLayout};
 pub use model::{AttentionShape, Model};
 pub use pool::Pool;
 pub use rope::Rope;

@@ -24,6 +24,10 @@ pub struct AttentionShape {
 }
 
 impl AttentionShape {
+    pub(crate) fn count_slice_lines(&self) -> usize {
+        self.key_head_count * count_head_lines(self.head_size)
+    }
+
     /// The keys and the values of one token.
     pub fn count_state_channels(&self) -> usize {
         2 * self.key_head_count * self.head_size
@@ -94,7 +98,7 @@ impl Model {
         let layer_lines = (shapes.iter())
             .map(|shape| {
                 let start = line_count;
-                line_count += shape.key_head_count * count_head_lines(shape.head_size);
+                line_count += shape.count_slice_lines();
                 start..line_count
             })
             .collect();

@@ -13,7 +13,7 @@ use kvmesh_core::Token;
 use kvmesh_engine::{Prompt, PromptError, Tokenizer};
 
 use crate::tokenizer::LlamaTokenizer;
-use crate::{Kernels, LoadError, load_weights};
+use crate::{Kernels, LoadError, describe_weights, load_weights, reject_model};
 
 /// For the files of `scripts/get-model.sh`, so that their boxes need no setup. Only the one in use
 /// is read into memory.
@@ -110,20 +110,17 @@ pub struct BareModel {
 
 impl BareModel {
     pub fn load(path: &Path) -> Result<Self, CalibrateError> {
-        let (weights, file_digest) = load_weights(path, Kernels::Selected)?;
+        let (weights, file_digest) = describe_weights(path, Kernels::Selected)?;
+        let weights = load_weights(weights, path, &file_digest)?;
         let model = (weights.backend_model()).map_err(|reason| {
             CalibrationError::Unsupported(format!("kvmesh's backend rejects it: {reason}"))
         })?;
-        let reject_model = |reason| LoadError::InvalidModel {
-            path: path.into(),
-            reason,
-        };
         Ok(Self {
             model: model.clone(),
             path: path.into(),
             file_digest,
             trained_context_tokens: weights.get_trained_context_tokens(),
-            tokenizer: LlamaTokenizer::new(weights, MAX_TEXT_TOKENS).map_err(reject_model)?,
+            tokenizer: LlamaTokenizer::new(weights, MAX_TEXT_TOKENS).map_err(reject_model(path))?,
         })
     }
 

@@ -8,9 +8,11 @@ pub mod calibration;
 mod chat_markers;
 pub mod chat_template;
 mod coded_state;
-mod context_length;
 mod draft;
 mod ffi;
+mod memory_budget;
+mod memory_estimate;
+mod memory_size;
 mod model_files;
 mod plain_text;
 mod probe;
@@ -37,12 +39,15 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_engine::{EngineError, Model, ModelInfo, StateReuse};
 use serde::{Deserialize, Serialize};
 
-pub use crate::context_length::{
+pub use crate::draft::JsonPredictor;
+pub use crate::ffi::configure_allocator;
+use crate::ffi::{UnloadedWeights, Weights};
+pub use crate::memory_budget::{
     MIN_DEFAULT_CONTEXT_TOKENS, has_small_memory, select_buffer_limits,
 };
-use crate::context_length::{check_memory, read_memory_limit_bytes, select_context_tokens};
-pub use crate::draft::JsonPredictor;
-use crate::ffi::Weights;
+use crate::memory_budget::{MemoryBudget, ModelMemory};
+use crate::memory_estimate::estimate_model_memory;
+use crate::memory_size::MemorySize;
 use crate::model_files::hash_model_files;
 pub use crate::model_files::{count_model_bytes, list_model_files};
 use crate::probe::ProbeReport;
@@ -126,9 +131,7 @@ pub enum LoadError {
     Read { path: PathBuf, error: io::Error },
     #[error("cannot use the model file {path}: {reason}")]
     InvalidModel { path: PathBuf, reason: String },
-    #[error(
-        "the model does not fit the memory: {0}; choose a smaller model, or lower model.context_tokens"
-    )]
+    #[error("the model does not fit the memory: {0}")]
     InsufficientMemory(String),
     #[error("cannot start the engine thread: {0}")]
     Thread(io::Error),
@@ -136,7 +139,8 @@ pub enum LoadError {
     Engine(#[from] EngineError),
 }
 
-/// Loads a model and checks where its state can be reused. Blocks for a few seconds.
+/// Loads a model and checks where its state can be reused. Blocks for a few seconds. Fails before it
+/// allocates the weights if a box with a full context would exceed the memory.
 pub fn load_model(config: &LlamaConfig) -> Result<Model, LoadError> {
     ffi::configure_allocator();
     let (info, tokenizer, session) = load_session(config)?;
@@ -166,30 +170,27 @@ fn load_session(
         check_range("context_tokens", context_tokens, 1, 1 << 24)?;
     }
     let path = &config.model_path;
-    let reject_model = |reason| LoadError::InvalidModel {
-        path: path.clone(),
-        reason,
+    // Reading the files takes minutes on a card, so their size refuses most models that cannot fit.
+    let min_memory = ModelMemory {
+        weight_bytes: count_model_bytes(path),
+        ..ModelMemory::default()
     };
-
-    check_memory(count_model_bytes(path), 0, read_memory_limit_bytes())?;
-    let (weights, file_digest) = load_weights(path, config.kernels)?;
-    let select_default = || {
-        let token_bytes = weights.estimate_cache_bytes_per_token();
-        select_context_tokens(
-            weights.count_bytes(),
-            token_bytes,
-            read_memory_limit_bytes(),
-        )
-    };
-    let context_tokens = (config.context_tokens.unwrap_or_else(select_default))
-        .min(weights.get_trained_context_tokens());
-    let state_bytes = context_tokens as u64 * weights.estimate_cache_bytes_per_token();
-    check_memory(
-        weights.count_bytes(),
-        state_bytes,
-        read_memory_limit_bytes(),
-    )?;
-    let tokenizer = LlamaTokenizer::new(weights.clone(), context_tokens).map_err(reject_model)?;
+    let memory = MemorySize::read();
+    MemoryBudget::new(&min_memory, None, memory)?;
+    let (weights, file_digest) = describe_weights(path, config.kernels)?;
+    let model_memory = estimate_model_memory(&weights, config)?;
+    let budget = MemoryBudget::new(&model_memory, config.context_tokens, memory)?;
+    tracing::debug!(?memory, ?model_memory, ?budget, "divided the memory");
+    budget.limit_requests();
+    let (context_tokens, limits) = (budget.context_tokens, budget.buffer_limits);
+    if config.context_tokens.is_none()
+        && context_tokens < MIN_DEFAULT_CONTEXT_TOKENS.min(model_memory.trained_context_tokens)
+    {
+        tracing::warn!("the memory holds a context of only {context_tokens} tokens");
+    }
+    let weights = load_weights(weights, path, &file_digest)?;
+    let tokenizer =
+        LlamaTokenizer::new(weights.clone(), context_tokens).map_err(reject_model(path))?;
     let mut uncoded_state_reason = (config.state_format != StateFormat::Coded)
         .then(|| "model.state_format is not set to \"coded\"".to_owned());
     let (session, report) = match weights.backend_model() {
@@ -242,8 +243,6 @@ fn load_session(
     let metadata = weights.read_metadata();
 
     let token_bytes = session.sequence().count_cache_bytes_per_token();
-    let model_bytes = weights.count_bytes() + (context_tokens * token_bytes) as u64;
-    let limits = select_buffer_limits(model_bytes, context_tokens, read_memory_limit_bytes());
     let info = ModelInfo {
         has_custom_name: false,
         name: path
@@ -273,24 +272,36 @@ fn load_session(
 }
 
 /// Also returns the digest of the model's files.
-fn load_weights(path: &Path, kernels: Kernels) -> Result<(Arc<Weights>, blake3::Hash), LoadError> {
+fn describe_weights(
+    path: &Path,
+    kernels: Kernels,
+) -> Result<(UnloadedWeights, blake3::Hash), LoadError> {
     if let Some(feature) = ffi::find_missing_cpu_feature() {
         return Err(LoadError::UnsupportedCpu(feature));
     }
-    let reject_model = |reason| LoadError::InvalidModel {
+    let file_digest = hash_model_files(path)?;
+    let rejection_reason = (kernels == Kernels::Llama).then(|| "it is a reference".into());
+    let weights = UnloadedWeights::read(path, rejection_reason).map_err(reject_model(path))?;
+    Ok((weights, file_digest))
+}
+
+fn load_weights(
+    weights: UnloadedWeights,
+    path: &Path,
+    file_digest: &blake3::Hash,
+) -> Result<Arc<Weights>, LoadError> {
+    let weights = weights.load().map_err(reject_model(path))?;
+    if hash_model_files(path)? != *file_digest {
+        return Err(reject_model(path)("it changed while it was loaded".into()));
+    }
+    Ok(Arc::new(weights))
+}
+
+fn reject_model(path: &Path) -> impl Fn(String) -> LoadError {
+    |reason| LoadError::InvalidModel {
         path: path.into(),
         reason,
-    };
-    let file_digest = hash_model_files(path)?;
-    let weights = match kernels {
-        Kernels::Llama => Weights::load_with_llama(path, Some("it is a reference".into())),
-        _ => Weights::load(path),
-    };
-    let weights = Arc::new(weights.map_err(reject_model)?);
-    if hash_model_files(path)? != file_digest {
-        return Err(reject_model("it changed while it was loaded".into()));
     }
-    Ok((weights, file_digest))
 }
 
 /// `rejection_reason` is that of kvmesh's backend.

@@ -15,10 +15,14 @@ use kvmesh_engine::{GeneratedToken, Sampling};
 use tokio_util::sync::CancellationToken;
 
 use crate::draft::Drafter;
-use crate::ffi::Weights;
+use crate::ffi::{Weights, release_free_memory};
+use crate::memory_budget::has_small_memory;
 use crate::sampler::Sampler;
 use crate::sequence::Sequence;
 use crate::state_layout::Slice;
+
+/// The memory budget has the logits of this many drafted tokens.
+const MIN_DRAFT_TOKENS: usize = 3;
 
 pub struct LlamaSession {
     weights: Arc<Weights>,
@@ -174,7 +178,7 @@ impl LlamaSession {
         let drafter = self.drafter.as_mut();
         let mut draft =
             drafter.map_or_else(Vec::new, |drafter| drafter.predict_tokens(&self.tokens));
-        draft.truncate(self.capacity_tokens - self.tokens.len());
+        draft.truncate(self.count_max_draft_tokens());
         if !draft.is_empty() {
             let tokens = [&self.tokens[..], &draft].concat();
             if (self.sequence.append_generated(&tokens, 1 + draft.len())).is_ok() {
@@ -184,6 +188,18 @@ impl LlamaSession {
             // A drafted token may have overflowed, which must not fail the answer.
         }
         self.sequence.append_generated(&self.tokens, 1)
+    }
+
+    /// On a small box, the logits of a long draft use the memory of the unused context. The decoded
+    /// blocks have the other half of it.
+    fn count_max_draft_tokens(&self) -> usize {
+        let free_tokens = self.capacity_tokens - self.tokens.len();
+        if !has_small_memory() {
+            return free_tokens;
+        }
+        let free_bytes = free_tokens * self.sequence.count_cache_bytes_per_token() / 2;
+        let row_bytes = self.weights.vocabulary_size() * size_of::<f32>();
+        free_tokens.min(MIN_DRAFT_TOKENS + free_bytes / row_bytes)
     }
 
     fn discard_draft(&mut self) -> Result<(), EngineError> {
@@ -198,6 +214,8 @@ impl LlamaSession {
         self.pending_token = None;
         self.discard_draft()?;
         self.sequence.check_reusable(self.tokens.len())?;
+        // New state is mapped, and so cannot reuse what earlier state has left in the heap.
+        release_free_memory();
         self.check_capacity(added_token_count)
     }
 

@@ -70,6 +70,7 @@ pub fn run_main_from(
     arguments: impl IntoIterator<Item = impl Into<OsString> + Clone>,
     customization: Customization,
 ) -> ExitCode {
+    kvmesh_llama::configure_allocator();
     run_requested_check();
     let CommandLine { command, output } =
         parse_command_line(arguments.into_iter().map(Into::into).collect());

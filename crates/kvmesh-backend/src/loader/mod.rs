@@ -16,7 +16,8 @@ use self::files::TensorFiles;
 use self::graph::Graph;
 use self::precision::check_precision;
 use self::translation::Translator;
-use crate::model::Model;
+use crate::matrix::Matrix;
+use crate::model::{AttentionShape, Model, Network};
 use crate::simd::Line;
 
 #[derive(Debug, thiserror::Error)]
@@ -38,13 +39,20 @@ pub enum LoadError {
     },
 }
 
-impl Model {
-    /// Reads the weights from `file_paths`, once the graph and the weight types are known to be
-    /// supported.
+/// A supported model whose weights are not in memory yet.
+pub struct ModelLayout {
+    files: TensorFiles,
+    network: Network,
+    /// By tensor name, in the order of their lines.
+    matrices: Vec<(String, Matrix)>,
+}
+
+impl ModelLayout {
+    /// Fails unless the graph and the weight types are supported.
     ///
     /// # Safety
     /// `llama_model` must be valid. It needs no weights, so load it with `no_alloc`.
-    pub unsafe fn load(
+    pub unsafe fn read(
         llama_model: NonNull<sys::llama_model>,
         file_paths: &[PathBuf],
     ) -> Result<Self, LoadError> {
@@ -52,26 +60,60 @@ impl Model {
         // SAFETY: guaranteed by the caller.
         let graph = unsafe { Graph::build(llama_model) }?;
         let (network, matrices) = Translator::translate(&graph, &files)?;
-        drop(graph);
         for (index, (layer, shape)) in network.layers.iter().zip(&network.shapes).enumerate() {
             check_precision(index, layer, shape)?;
         }
+        Ok(Self {
+            files,
+            network,
+            matrices,
+        })
+    }
 
-        let last_lines = matrices
-            .last()
-            .map(|(_, matrix)| matrix.locate_tiles(0..matrix.count_tiles()));
-        let byte_count = last_lines.map_or(0, |lines| lines.end) * size_of::<Line>();
+    /// The size of the weight matrices in memory, where K-quants take up to 11 % more than in a file.
+    pub fn count_weight_bytes(&self) -> usize {
+        let last_lines =
+            (self.matrices.last()).map(|(_, matrix)| matrix.locate_tiles(0..matrix.count_tiles()));
+        last_lines.map_or(0, |lines| lines.end) * size_of::<Line>()
+    }
+
+    /// See [`Model::count_slice_bytes`].
+    pub fn count_slice_bytes(&self) -> usize {
+        let line_counts = self
+            .network
+            .shapes
+            .iter()
+            .map(AttentionShape::count_slice_lines);
+        line_counts.sum::<usize>() * size_of::<Line>()
+    }
+
+    pub fn load_model(self) -> Result<Model, LoadError> {
+        let byte_count = self.count_weight_bytes();
         let allocation_error = |source| LoadError::Allocation { byte_count, source };
         let mut weights = MmapMut::map_anon(byte_count).map_err(allocation_error)?;
         // Decoding reads every weight once per token. Without huge pages it is only slower.
         #[cfg(target_os = "linux")]
         let _ = weights.advise(memmap2::Advice::HugePage);
-        for (name, matrix) in &matrices {
-            files.read_matrix(name, matrix, bytemuck::cast_slice_mut(&mut weights))?;
+        for (name, matrix) in &self.matrices {
+            (self.files).read_matrix(name, matrix, bytemuck::cast_slice_mut(&mut weights))?;
         }
-        Ok(Self::new(
-            network,
+        Ok(Model::new(
+            self.network,
             weights.make_read_only().map_err(allocation_error)?,
         ))
+    }
+}
+
+impl Model {
+    /// Reads a [`ModelLayout`] and its weights.
+    ///
+    /// # Safety
+    /// As for [`ModelLayout::read`].
+    pub unsafe fn load(
+        llama_model: NonNull<sys::llama_model>,
+        file_paths: &[PathBuf],
+    ) -> Result<Self, LoadError> {
+        // SAFETY: guaranteed by the caller.
+        unsafe { ModelLayout::read(llama_model, file_paths) }?.load_model()
     }
 }

@@ -6,7 +6,8 @@
 const MMAP_THRESHOLD_BYTES: i32 = 128 << 10;
 
 /// Makes each later large allocation return its pages when it is freed, and all threads share one
-/// heap, so that one reuses what another has freed.
+/// heap, so that one reuses what another has freed. A thread that has allocated keeps its own heap,
+/// so a program calls this before it starts one.
 pub fn configure_allocator() {
     #[cfg(target_env = "gnu")]
     // SAFETY: the function locks the allocator, and affects no live allocation.

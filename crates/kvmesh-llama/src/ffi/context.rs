@@ -15,6 +15,25 @@ const MAIN_SEQUENCE: i32 = 0;
 /// llama.cpp serializes whole sequences only, so a range is exported and imported through this one.
 pub const SCRATCH_SEQUENCE: i32 = 1;
 
+unsafe extern "C" {
+    /// Declared in `llama-ext.h`. It returns a `std::map`, so only C++ can call it.
+    #[link_name = "_Z26llama_get_memory_breakdownPK13llama_context"]
+    fn llama_get_memory_breakdown();
+    /// Defined in `context_memory.cpp`.
+    fn kvmesh_count_context_bytes(
+        get_breakdown: *const c_void,
+        context: *const sys::llama_context,
+    ) -> ContextMemory;
+}
+
+#[repr(C)]
+pub struct ContextMemory {
+    /// Keys, values and recurrent state.
+    pub state_bytes: u64,
+    /// The tensors of the largest batch.
+    pub batch_bytes: u64,
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub enum DecodeOutcome {
     Completed,
@@ -48,6 +67,8 @@ impl Context {
         parameters.n_batch = max_batch_tokens as u32;
         parameters.n_ubatch = max_batch_tokens as u32;
         parameters.n_seq_max = 2;
+        // The least that llama.cpp accepts. A batch has one output.
+        parameters.n_outputs_max = parameters.n_seq_max;
         parameters.kv_unified = true;
         parameters.n_threads = thread_count as i32;
         parameters.n_threads_batch = thread_count as i32;
@@ -77,6 +98,13 @@ impl Context {
             has_logits: false,
             pool,
         })
+    }
+
+    /// If the weights have no tensor data, this is what the context would allocate.
+    pub fn count_bytes(&self) -> ContextMemory {
+        let get_breakdown = llama_get_memory_breakdown as *const c_void;
+        // SAFETY: the context is valid.
+        unsafe { kvmesh_count_context_bytes(get_breakdown, self.context.as_ptr()) }
     }
 
     /// Appends `tokens` as one batch. `needs_logits` requests the logits of the last one.

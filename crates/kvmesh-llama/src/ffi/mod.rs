@@ -14,7 +14,7 @@ use llama_cpp_sys_2 as sys;
 pub use allocator::{configure_allocator, release_free_memory};
 pub use context::{Context, DecodeOutcome, SCRATCH_SEQUENCE};
 pub use tensors::{TensorLayout, read_split_count, read_tensor_layouts};
-pub use weights::{SpecialToken, Weights};
+pub use weights::{SpecialToken, UnloadedWeights, Weights};
 
 thread_local! {
     /// The first error that llama.cpp logged on this thread since `take_logged_error`.

@@ -2,10 +2,11 @@
 
 use std::ffi::{CString, c_char, c_void};
 use std::os::unix::ffi::OsStrExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::ptr::NonNull;
 use std::sync::Arc;
 
+use kvmesh_backend::ModelLayout;
 use kvmesh_core::Token;
 use kvmesh_engine::{ModelMetadata, ToolCall};
 use llama_cpp_sys_2 as sys;
@@ -50,23 +51,78 @@ pub struct SpecialToken {
     pub strips_whitespace_after: bool,
 }
 
-impl Weights {
-    pub fn load(path: &Path) -> Result<Self, String> {
-        let mut weights = Self::load_with_llama(path, None)?;
-        // SAFETY: the model is valid, and was loaded with `no_alloc`.
-        match unsafe { kvmesh_backend::Model::load(weights.model, &list_model_files(path)) } {
-            Ok(model) => weights.backend_model = Ok(Arc::new(model)),
-            Err(kvmesh_backend::LoadError::Unsupported(reason)) => {
-                drop(weights);
-                weights = Self::load_with_llama(path, Some(reason))?;
+/// A model whose tensors are not in memory yet.
+pub struct UnloadedWeights {
+    path: PathBuf,
+    /// Has no tensor data.
+    description: Arc<Weights>,
+    /// The error is why kvmesh's backend rejects the model.
+    backend_layout: Result<ModelLayout, String>,
+}
+
+impl UnloadedWeights {
+    /// With a `rejection_reason`, llama.cpp's backend will compute the model.
+    pub fn read(path: &Path, rejection_reason: Option<String>) -> Result<Self, String> {
+        let description = Weights::load_with_llama(path, None)?;
+        let backend_layout = match rejection_reason {
+            Some(reason) => Err(reason),
+            // SAFETY: the model is valid, and was loaded with `no_alloc`.
+            None => {
+                match unsafe { ModelLayout::read(description.model, &list_model_files(path)) } {
+                    Ok(layout) => Ok(layout),
+                    Err(kvmesh_backend::LoadError::Unsupported(reason)) => Err(reason),
+                    Err(error) => return Err(error.to_string()),
+                }
             }
-            Err(error) => return Err(error.to_string()),
+        };
+        Ok(Self {
+            path: path.into(),
+            description: Arc::new(description),
+            backend_layout,
+        })
+    }
+
+    pub fn description(&self) -> &Arc<Weights> {
+        &self.description
+    }
+
+    pub fn backend_layout(&self) -> Option<&ModelLayout> {
+        self.backend_layout.as_ref().ok()
+    }
+
+    /// What [`Self::load`] allocates.
+    pub fn count_bytes(&self) -> u64 {
+        match &self.backend_layout {
+            Ok(layout) => layout.count_weight_bytes() as u64,
+            // SAFETY: the model is valid.
+            Err(_) => unsafe { sys::llama_model_size(self.description.model.as_ptr()) },
         }
-        Ok(weights)
+    }
+
+    pub fn load(self) -> Result<Weights, String> {
+        let mut weights = Arc::into_inner(self.description).expect("no context remains");
+        match self.backend_layout {
+            Ok(layout) => {
+                let model = layout.load_model().map_err(|error| error.to_string())?;
+                weights.backend_model = Ok(Arc::new(model));
+                Ok(weights)
+            }
+            Err(reason) => {
+                drop(weights);
+                Weights::load_with_llama(&self.path, Some(reason))
+            }
+        }
+    }
+}
+
+impl Weights {
+    #[cfg(test)]
+    pub fn load(path: &Path) -> Result<Self, String> {
+        UnloadedWeights::read(path, None)?.load()
     }
 
     /// Reads the tensors' data only with the `rejection_reason` of kvmesh's backend.
-    pub fn load_with_llama(path: &Path, rejection_reason: Option<String>) -> Result<Self, String> {
+    fn load_with_llama(path: &Path, rejection_reason: Option<String>) -> Result<Self, String> {
         let mut position_count = None;
         for file_path in list_model_files(path) {
             position_count = position_count.or(read_position_count(&file_path)?);
@@ -127,34 +183,6 @@ impl Weights {
     /// Returns the model of kvmesh's backend, or why that rejected it.
     pub fn backend_model(&self) -> Result<&Arc<kvmesh_backend::Model>, &str> {
         self.backend_model.as_ref().map_err(String::as_str)
-    }
-
-    pub fn count_bytes(&self) -> u64 {
-        // SAFETY: the model is valid.
-        unsafe { sys::llama_model_size(self.model.as_ptr()) }
-    }
-
-    /// Of state in memory. For llama.cpp's backend, this assumes f16, and that all keys and values
-    /// have the size of the first layer's keys.
-    pub fn estimate_cache_bytes_per_token(&self) -> u64 {
-        if let Ok(model) = &self.backend_model {
-            return (model.count_slice_bytes() / kvmesh_backend::SLICE_TOKENS) as u64;
-        }
-        let model = self.model.as_ptr();
-        // SAFETY: the model is valid.
-        let [layer_count, width, head_count, key_head_count] = unsafe {
-            [
-                sys::llama_model_n_layer(model),
-                sys::llama_model_n_embd(model),
-                sys::llama_model_n_head(model),
-                sys::llama_model_n_head_kv(model),
-            ]
-        }
-        .map(|count| count as u64);
-        let architecture = self.read_metadata_value("general.architecture");
-        let head_size = self.read_metadata_value(&format!("{architecture}.attention.key_length"));
-        let head_size = head_size.parse().unwrap_or(width / head_count.max(1));
-        2 * layer_count * key_head_count * head_size * size_of::<u16>() as u64
     }
 
     /// Returns the architecture feature that prevents splitting the state by position, if any.

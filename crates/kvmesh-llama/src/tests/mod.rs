@@ -7,6 +7,7 @@ mod extreme_input;
 mod generated_calibration;
 pub mod generated_model;
 mod invariance;
+mod memory;
 mod model_files;
 mod prompts;
 mod refusals;
