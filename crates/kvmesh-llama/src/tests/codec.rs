@@ -72,9 +72,9 @@ fn fingerprint_does_not_depend_on_the_context_length() {
             thread_count: 1,
             ..LlamaConfig::default()
         };
-        let (info, _, session) = load_session(&config).unwrap();
+        let (info, ..) = load_session(&config).unwrap();
         assert_eq!(info.context_tokens, context_tokens);
-        let estimate = session.weights().estimate_cache_bytes_per_token();
+        let estimate = super::memory::estimate_memory(file.path()).cache_bytes_per_token;
         assert_eq!(estimate, info.uncoded_state_bytes_per_token as u64);
         info.fingerprint
     });
