@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     TemplateEntries, get_keys, get_trusted_boxes, has_same_text, has_text, is_incomplete_end,
+    list_template_names,
 };
 use crate::blob::{BlobRef, TextBlob};
 use crate::body::{EntryBody, EntryError, Key, Value};
@@ -18,6 +19,8 @@ use crate::register::Register;
 use crate::values::Note;
 
 pub const MAX_TEMPLATE_NAME_BYTES: usize = 64;
+/// Every box keeps the texts in effect and the staged ones in memory, and its budget reserves this much.
+pub const MAX_PUBLISHED_BYTES: u64 = 6 << 20;
 const MAX_TRUSTED_BOX_COUNT: usize = 4;
 
 #[derive(Debug, thiserror::Error)]
@@ -28,6 +31,10 @@ pub enum EditError {
     Name(String),
     #[error("invalid template: text has {0} bytes; expected 1 to {MAX_TEMPLATE_BYTES}")]
     TextSize(usize),
+    #[error(
+        "all published and staged texts may take {MAX_PUBLISHED_BYTES} bytes of each box's memory, which leaves {free_bytes} for this one, but it takes {text_bytes}; remove a template"
+    )]
+    TotalSize { text_bytes: u64, free_bytes: u64 },
     #[error(
         "another command has changed {name:?} to version {version}; check `kvmesh template show {name}`, and repeat this command if it still applies"
     )]
@@ -103,6 +110,7 @@ pub fn sign_edit(
 ) -> Result<SignedEdit, EditError> {
     validate_request(request)?;
     let name = NameHash::compute(request.name);
+    check_total_size(register, request)?;
     let [text_key, staging_key] = get_keys(name);
     let entries = [&text_key, &staging_key].map(|key| register.list_entries(key));
     let versions = entries
@@ -210,6 +218,35 @@ pub fn sign_edit(
         },
         version,
     })
+}
+
+/// An edit that adds no bytes always passes, because earlier releases had no limit.
+fn check_total_size(register: &Register, request: &EditRequest) -> Result<(), EditError> {
+    let count_bytes = |entries: &[Option<&Arc<Entry>>]| {
+        let texts =
+            (entries.iter().flatten()).filter_map(|entry| entry.body().value.get_text_ref());
+        texts.map(|text| u64::from(text.size_bytes)).sum::<u64>()
+    };
+    let current = TemplateEntries::new(register, NameHash::compute(request.name));
+    let (text, replaced_bytes) = match &request.edit {
+        TemplateEdit::Publish(text) => (text, count_bytes(&[current.text, current.staged_text])),
+        TemplateEdit::Stage(text) => (text, count_bytes(&[current.staged_text])),
+        _ => return Ok(()),
+    };
+    let total_bytes: u64 = (list_template_names(register).into_iter())
+        .map(|name| TemplateEntries::new(register, name))
+        .map(|entries| count_bytes(&[entries.text, entries.staged_text]))
+        .sum();
+    let free_bytes = MAX_PUBLISHED_BYTES.saturating_sub(total_bytes) + replaced_bytes;
+    let (name, text) = (request.name.to_owned(), text.clone());
+    let text_bytes = TextBlob { name, text }.encode().len() as u64;
+    match text_bytes <= free_bytes {
+        true => Ok(()),
+        false => Err(EditError::TotalSize {
+            text_bytes,
+            free_bytes,
+        }),
+    }
 }
 
 /// Signs the permanent removal of a resident's named template. A repetition gives the same entry.

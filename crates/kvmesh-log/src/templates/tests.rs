@@ -477,3 +477,40 @@ fn staging_whose_text_is_lost_keeps_the_previous_staged_text_and_its_version() {
         assert_eq!(served.version, expected_version);
     }
 }
+
+#[test]
+fn published_and_staged_texts_have_a_total_limit() {
+    let mut register = Register::default();
+    let mut apply_edit = |index: u64, edit| {
+        let name = format!("t{index:03}");
+        let request = EditRequest::new(&register, &name, edit, BOX_ID, index, [1; 16]);
+        let signed = sign_edit(&create_operator(), &register, &request);
+        signed.map(|signed| register.extend(signed.change.entries))
+    };
+    let text: Arc<str> = "a".repeat(60_000).into();
+    let (publish, stage) = (
+        TemplateEdit::Publish(text.clone()),
+        TemplateEdit::Stage(text),
+    );
+    let count = MAX_PUBLISHED_BYTES / 60_000;
+    (0..count).for_each(|index| apply_edit(index, publish.clone()).unwrap());
+    for (index, edit) in [(count, &publish), (0, &stage)] {
+        let error = apply_edit(index, edit.clone()).unwrap_err();
+        assert!(
+            matches!(
+                error,
+                EditError::TotalSize {
+                    free_bytes: 50_000..52_000,
+                    ..
+                }
+            ),
+            "{error}"
+        );
+    }
+    apply_edit(0, publish.clone()).unwrap();
+    apply_edit(1, TemplateEdit::Remove).unwrap();
+    apply_edit(0, stage).unwrap();
+    assert!(apply_edit(1, publish.clone()).is_err());
+    apply_edit(0, publish.clone()).unwrap();
+    apply_edit(1, publish).unwrap();
+}
