@@ -19,6 +19,8 @@ use super::segments::{
 use super::task_state::StoredLog;
 
 const BLOB_NAME_PREFIX: &str = "blob-";
+/// The blobs of an earlier process that are in memory at once, while they are written again.
+const MAX_REWRITTEN_BYTES: usize = 256 << 10;
 const SAVE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 const MEMBERSHIP_SAVE_TIMEOUT: Duration = Duration::from_secs(10);
 const FIRST_POLL_DELAY: Duration = Duration::from_millis(10);
@@ -139,8 +141,14 @@ impl Log {
                 }));
             }
         }
+        let mut unsaved_bytes = 0;
         for blob in loaded_blobs {
+            if unsaved_bytes >= MAX_REWRITTEN_BYTES {
+                self.flush().await?;
+                unsaved_bytes = 0;
+            }
             if let Some(bytes) = self.read_blob_for_sync(&blob).await? {
+                unsaved_bytes += bytes.len();
                 let state = BlobState::Unsaved(bytes);
                 self.lock_replica().blobs.insert(blob, state);
             }

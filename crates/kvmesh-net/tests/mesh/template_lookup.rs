@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kvmesh_net::mesh::Mesh;
-use kvmesh_sim::{LinkConfig, run_simulation};
-use tokio::time::Instant;
+use kvmesh_sim::{LinkConfig, ReadFault, run_simulation};
+use tokio::time::{Instant, timeout};
 
 use crate::cluster::{Cluster, has_template_text, run_with_seeds, sleep_seconds};
 use crate::requests::{Response, expect_current_text, request_model};
@@ -103,5 +103,29 @@ fn request_to_a_successor_at_the_only_join_address_waits_for_the_merge() {
         let platform = cluster.network.start_node(0);
         let mesh = (cluster.start_on_platform(&platform, 100, &cluster.invitation)).await;
         expect_current_text(&mesh, "rules").await;
+    });
+}
+
+#[test]
+fn transfer_rewrites_the_texts_of_an_earlier_process_while_it_reads_them() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(1), 1).await;
+        for index in 0..30 {
+            let (mesh, name) = (&cluster.meshes[0], format!("template-{index}"));
+            let text = "a".repeat(60_000);
+            (cluster.operator.publish_template(mesh, &name, &text).await).unwrap();
+        }
+        cluster.network.kill_node(0);
+        cluster.start_box(0).await;
+        sleep_seconds(60).await;
+        // Blobs are read in the order of their names. Those that are read and not written are in memory.
+        let disk = cluster.network.get_disk(0);
+        let last_path = disk.list_paths("records/blob-").pop().unwrap();
+        disk.set_read_fault(&last_path, Some(ReadFault::Hang));
+        let (mesh, start_bytes) = (&cluster.meshes[0], disk.get_written_bytes());
+        let transfer = mesh.log().store_all_on(mesh.local_id());
+        assert!(timeout(Duration::from_secs(3), transfer).await.is_err());
+        let written_bytes = disk.get_written_bytes() - start_bytes;
+        assert!(written_bytes >= 24 * 60_000, "{written_bytes}");
     });
 }
