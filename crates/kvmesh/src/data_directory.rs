@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use kvmesh_core::digest::{Digest, Fingerprint};
 use kvmesh_core::key::Scope;
+use kvmesh_platform::READ_TIMEOUT;
 use kvmesh_platform::os::overwrite_file;
 use kvmesh_store::format::FileName;
 use kvmesh_store::{BLOCK_DIRECTORY, ENCRYPTED_MAGIC};
@@ -50,6 +51,19 @@ impl DirectoryLock {
 
     /// Creates `data_directory`, accessible to its owner alone, if needed.
     pub fn acquire(data_directory: &Path) -> anyhow::Result<Self> {
+        let mut lock = Self::acquire_without_sync(data_directory)?;
+        lock.sync_error = sync_ancestors(data_directory).err();
+        Ok(lock)
+    }
+
+    /// Like [`Self::acquire`], but a sync that hangs becomes [`Self::sync_error`].
+    pub(crate) async fn acquire_with_timeout(data_directory: &Path) -> anyhow::Result<Self> {
+        let mut lock = Self::acquire_without_sync(data_directory)?;
+        lock.sync_error = run_with_timeout(data_directory, sync_ancestors).await.err();
+        Ok(lock)
+    }
+
+    fn acquire_without_sync(data_directory: &Path) -> anyhow::Result<Self> {
         let file = DirBuilder::new()
             .recursive(true)
             .mode(0o700)
@@ -78,7 +92,7 @@ impl DirectoryLock {
         match result {
             Ok(()) => Ok(Self {
                 _file: file,
-                sync_error: sync_ancestors(data_directory).err(),
+                sync_error: None,
             }),
             Err(TryLockError::WouldBlock) => bail!(
                 "another kvmesh process is using the data directory {}; stop it first, as with `sudo systemctl stop kvmesh`",
@@ -150,13 +164,33 @@ impl Endpoint {
             .with_context(|| format!("{} is malformed", path.display()))
     }
 
-    /// Replaces the file atomically. It needs no fsync, because every start rewrites it.
-    pub(crate) fn save(&self, data_directory: &Path) -> std::io::Result<()> {
-        let path = data_directory.join(ENDPOINT_FILE_NAME);
-        let temporary_path = path.with_extension("tmp");
-        create_private_file(&temporary_path)?.write_all(&serde_json::to_vec(self)?)?;
-        std::fs::rename(temporary_path, path)
+    pub(crate) async fn load_with_timeout(data_directory: &Path) -> anyhow::Result<Self> {
+        run_with_timeout(data_directory, Self::load).await
     }
+
+    /// Replaces the file atomically. It needs no fsync, because every start rewrites it. After a
+    /// timeout, the write may still succeed.
+    pub(crate) async fn save(&self, data_directory: &Path) -> anyhow::Result<()> {
+        let content = serde_json::to_vec(self)?;
+        run_with_timeout(data_directory, move |data_directory| {
+            let path = data_directory.join(ENDPOINT_FILE_NAME);
+            let temporary_path = path.with_extension("tmp");
+            create_private_file(&temporary_path)?.write_all(&content)?;
+            Ok(std::fs::rename(temporary_path, path)?)
+        })
+        .await
+    }
+}
+
+/// For the I/O of a start that the box can do without.
+async fn run_with_timeout<T: Send + 'static>(
+    data_directory: &Path,
+    operation: impl FnOnce(&Path) -> anyhow::Result<T> + Send + 'static,
+) -> anyhow::Result<T> {
+    let data_directory = data_directory.to_owned();
+    let task = tokio::task::spawn_blocking(move || operation(&data_directory));
+    (tokio::time::timeout(READ_TIMEOUT, task).await)
+        .with_context(|| format!("the card did not respond within {READ_TIMEOUT:?}"))??
 }
 
 /// Durably overwrites and deletes the subdirectories `names`, except for the blocklist. After an error,

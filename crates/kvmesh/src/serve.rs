@@ -130,7 +130,7 @@ pub async fn run_server(
         .try_init();
     let restarter = Restarter::new();
     let mut config = options.clone().into_config()?;
-    let lock = DirectoryLock::acquire(&config.data_directory)?;
+    let lock = DirectoryLock::acquire_with_timeout(&config.data_directory).await?;
     if let Some(error) = &lock.sync_error {
         tracing::warn!("a new data directory may not survive a power cut: {error:#}");
     }
@@ -166,7 +166,10 @@ pub async fn run_server(
     .await;
     // Other boxes may be waiting for this one's vote, so the mesh does not wait for the model.
     // A first start does, because a changed fingerprint is a record that every box must receive.
-    let previous_endpoint = Endpoint::load(&config.data_directory).ok();
+    let previous_endpoint = Endpoint::load_with_timeout(&config.data_directory)
+        .await
+        .ok();
+    let previous_port = (previous_endpoint.as_ref()).map(|endpoint| endpoint.address.port());
     let (services, (model, config)) = match previous_endpoint
         .and_then(|endpoint| endpoint.fingerprint)
     {
@@ -181,7 +184,7 @@ pub async fn run_server(
             (services, (model, config))
         }
     };
-    let listener = bind_http_listener(&config).await?;
+    let listener = bind_http_listener(&config, previous_port).await?;
     let listener_descriptor = listener.as_fd().try_clone_to_owned()?;
     let certificate = ServerCertificate::derive(&services.key_pair, &config.http)
         .context("cannot create the TLS certificate")?;
@@ -233,7 +236,7 @@ pub async fn run_server(
         shutdown.clone(),
         check_restart,
     );
-    if let Err(error) = endpoint.save(&config.data_directory) {
+    if let Err(error) = endpoint.save(&config.data_directory).await {
         tracing::warn!(
             "cannot write the endpoint file, so local commands will not find this server: {error}"
         );
@@ -508,14 +511,17 @@ async fn load_local_key(disk: &dyn Disk) -> KeyPair {
     KeyPair::from_seed(seed)
 }
 
-async fn bind_http_listener(config: &Config) -> anyhow::Result<TcpListener> {
+async fn bind_http_listener(
+    config: &Config,
+    previous_port: Option<u16>,
+) -> anyhow::Result<TcpListener> {
     let address = config.http.listen_address;
     if let Some(listener) = take_inherited_listener(address) {
         return Ok(listener);
     }
     if address.port() == 0
-        && let Ok(previous) = Endpoint::load(&config.data_directory)
-        && let Ok(listener) = TcpListener::bind((address.ip(), previous.address.port())).await
+        && let Some(port) = previous_port
+        && let Ok(listener) = TcpListener::bind((address.ip(), port)).await
     {
         return Ok(listener);
     }

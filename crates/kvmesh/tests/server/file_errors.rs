@@ -230,3 +230,22 @@ fn box_with_a_member_list_needs_neither_its_seed_members_nor_its_join_addresses(
     test_box.start_process();
     assert!(test_box.get_json("/status")["membership"].is_null());
 }
+
+#[test]
+fn hung_read_or_write_of_the_endpoint_file_does_not_block_the_start() {
+    for name in ["endpoint.json", "endpoint.tmp"] {
+        let test_box = TestBox::new();
+        fs::create_dir_all(&test_box.config.data_directory).unwrap();
+        // Opening a FIFO blocks until its other end is opened.
+        mkfifoat(CWD, test_box.config.data_directory.join(name), Mode::RWXU).unwrap();
+        let mut command = test_box.create_command(&["serve", "--json"]);
+        let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
+        let mut stdout = BufReader::new(process.stdout.take().unwrap());
+        let (sender, receiver) = std::sync::mpsc::channel();
+        std::thread::spawn(move || sender.send((&mut stdout).lines().next()));
+        let line = receiver.recv_timeout(std::time::Duration::from_secs(120));
+        process.kill().unwrap();
+        process.wait().unwrap();
+        assert!(line.unwrap().unwrap().unwrap().contains("url"), "{name}");
+    }
+}
