@@ -15,7 +15,7 @@ use kvmesh_platform::Platform;
 use kvmesh_store::Store;
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::StdRng;
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
 
 use crate::policy::Policy;
@@ -91,6 +91,18 @@ impl Environment {
 
     pub fn convert_to_tokens(&self, bytes: f64) -> f64 {
         bytes / self.model_info.state_bytes_per_token.max(1) as f64
+    }
+
+    /// Runs `computation`, such as tokenizing, on another thread. A stall of the node's own would delay
+    /// every stream and packet, and count as a pause. It continues if the future is dropped.
+    /// Returns `None` if it panics.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        computation: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let (sender, receiver) = oneshot::channel();
+        (self.platform.spawner).spawn_blocking(Box::new(move || _ = sender.send(computation())));
+        receiver.await.ok()
     }
 
     pub fn record_event(&self, event: Event) {

@@ -41,8 +41,8 @@ pub struct RecordFollower {
 }
 
 impl RecordFollower {
-    pub fn load_records(&self) {
-        self.templates.load_published_texts();
+    pub async fn load_records(&self) {
+        self.templates.load_published_texts().await;
         for record in self
             .env
             .mesh
@@ -92,7 +92,7 @@ impl RecordFollower {
         while let Some(change) = changes.recv().await {
             match change {
                 MeshChange::PublishedTemplates => {
-                    let names = self.templates.load_published_texts();
+                    let names = self.templates.load_published_texts().await;
                     self.profile_preparer.handle_log_change();
                     if !names.is_empty() {
                         self.pinner.queue_published_jobs(false);

@@ -16,9 +16,10 @@ use rand::RngExt;
 
 use crate::distribution::Files;
 use crate::prompt::request::{Completion, CompletionRequest, SubmitError};
+use crate::prompt::submission::Submitter;
 use crate::rollouts::require_model_files;
 use crate::startup::{NodeConfig, NodeState};
-use crate::status::{NodeStatus, TemplateStatus};
+use crate::status::NodeStatus;
 use crate::summaries::Summaries;
 use crate::templates::TemplateRegistry;
 use crate::templates::profiles::LoadedProfile;
@@ -46,7 +47,7 @@ impl Node {
         self.0.env.record_event(event);
     }
 
-    /// Tokenizes and queues a request.
+    /// Tokenizes and queues a request. A server uses [`Node::submit_to_model`], which does not block.
     pub fn submit(&self, request: CompletionRequest) -> Result<Completion, SubmitError> {
         self.0.submitter.submit_prompt(request)
     }
@@ -194,23 +195,7 @@ impl Node {
             *block_count += 1;
             *bytes += block.size_bytes;
         }
-        for published in state.templates.get_published_texts().iter() {
-            let saved_blocks = published.blocks.iter().filter(|id| state.cache.is_held(id));
-            let staged_name = (true, published.name.clone());
-            status.published_templates.push(TemplateStatus {
-                name: published.name.clone(),
-                version: published.version,
-                is_staged: published.is_staged,
-                has_staged_edit: !published.is_staged
-                    && state
-                        .templates
-                        .get_published_index()
-                        .get(&staged_name)
-                        .is_some(),
-                token_count: published.get_last_block().token_range().end,
-                saved_token_count: saved_blocks.map(|id| usize::from(id.token_count)).sum(),
-            });
-        }
+        status.published_templates = state.templates.list_statuses(|id| state.cache.is_held(id));
         status.client_profiles = state.profile_preparer.list_statuses();
         status
     }
@@ -234,6 +219,10 @@ impl Node {
 
     pub fn get_client_profiles(&self) -> Vec<Arc<LoadedProfile>> {
         self.0.templates.get_client_profiles()
+    }
+
+    pub(crate) fn submitter(&self) -> &Submitter {
+        &self.0.submitter
     }
 
     pub(crate) fn templates(&self) -> &TemplateRegistry {

@@ -356,6 +356,7 @@ impl NodeState {
             work.clone(),
             household.clone(),
             fetcher.clone(),
+            queue_capacity,
         ));
         let withdrawer = Arc::new(Withdrawer::new(
             env.clone(),
@@ -408,7 +409,7 @@ impl NodeState {
                     .follow_mesh_changes(mesh.subscribe()),
             );
         }
-        record_follower.load_records();
+        record_follower.load_records().await;
         if let Some(peers) = &env.peers {
             let servable_blocks = ServableBlocks::new(
                 env.clone(),

@@ -15,7 +15,7 @@ use kvmesh_core::layout::Layout;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::EngineError;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -118,11 +118,8 @@ impl ProfilePreparer {
             return Plan::default();
         }
         let (env, templates) = (self.env.clone(), self.templates.clone());
-        let (sender, receiver) = oneshot::channel();
-        self.env.platform.spawner.spawn_blocking(Box::new(move || {
-            _ = sender.send(Plan::create(&env, &templates, sources));
-        }));
-        receiver.await.unwrap_or_default()
+        let plan = (self.env).run_blocking(move || Plan::create(&env, &templates, sources));
+        plan.await.unwrap_or_default()
     }
 
     fn adopt_plan(&self, plan: Plan) {

@@ -43,24 +43,27 @@ pub struct Preparation {
 }
 
 impl Household {
-    /// Tokenizes one prefix, because that blocks the node's thread. Returns `false` if none is left.
-    pub fn lay_out_next_prefix(&self) -> bool {
+    /// Tokenizes one prefix, because the engine waits meanwhile. Returns `false` if none is left.
+    pub async fn lay_out_next_prefix(&self) -> bool {
+        let prefix = {
+            let entries = &mut self.state.lock().prefixes.entries;
+            let Some(entry) = entries.iter_mut().find(|entry| entry.targets.is_none()) else {
+                return false;
+            };
+            entry.targets = Some(Vec::new());
+            entry.prefix.clone()
+        };
+        let mut targets = Vec::new();
+        for is_staged in [false, true] {
+            let layout = self.lay_out_prefix(&prefix, is_staged).await;
+            targets.extend(layout.map(|layout| Target::new(layout, is_staged)));
+        }
         let entries = &mut self.state.lock().prefixes.entries;
-        let Some(entry) = entries.iter_mut().find(|entry| entry.targets.is_none()) else {
-            return false;
-        };
-        let create_target = |is_staged| {
-            Some(Target::new(
-                self.lay_out_prefix(&entry.prefix, is_staged)?,
-                is_staged,
-            ))
-        };
-        entry.targets = Some(
-            [false, true]
-                .into_iter()
-                .filter_map(create_target)
-                .collect(),
-        );
+        let entry = entries.iter_mut().find(|entry| entry.prefix == prefix);
+        // An edit of its template meanwhile has removed the targets.
+        if let Some(entry) = entry.filter(|entry| entry.targets.is_some()) {
+            entry.targets = Some(targets);
+        }
         true
     }
 

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use derive_new::new;
+use futures::future::OptionFuture;
 use kvmesh_core::budget::Budget;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::key::{BlockId, BlockKey, CacheSalt};
@@ -132,7 +133,7 @@ impl Household {
     }
 
     /// Learns from a prompt that has ended. Its answer may be incomplete.
-    pub fn record_conversation(&self, job: &PromptJob) {
+    pub async fn record_conversation(&self, job: &PromptJob) {
         let Prompt::Chat { messages, tools } = &job.prompt else {
             return;
         };
@@ -155,13 +156,14 @@ impl Household {
             let answer = Message::new(Role::Assistant, format!("{answer_prefix}{answer}"));
             let messages = [history, &[answer, Message::new(Role::User, "")]].concat();
             self.lay_out_until_message_end(
-                &messages,
+                messages,
                 open_index,
-                tools,
+                tools.clone(),
                 shared_prefix_bytes,
                 cache_salt,
             )
         });
+        let next_turn = OptionFuture::from(next_turn).await;
         let mut state = self.state.lock();
         // A prefix is rebuilt without a salt, which would expose it to other clients.
         if cache_salt.is_none()
@@ -256,7 +258,7 @@ impl Household {
     }
 
     /// Returns `None` if the base of `prefix` has no such text, or the result exceeds the context.
-    fn lay_out_prefix(&self, prefix: &Prefix, is_staged: bool) -> Option<Layout> {
+    async fn lay_out_prefix(&self, prefix: &Prefix, is_staged: bool) -> Option<Layout> {
         let base_text = match &prefix.base_name {
             Some(name) => self
                 .templates
@@ -283,26 +285,27 @@ impl Household {
             marked_bytes => base_text.len() + marked_bytes,
         };
         let tools: Vec<_> = serde_json::from_str(&prefix.tools).ok()?;
-        self.lay_out_until_message_end(&messages, last_index, &tools, shared_prefix_bytes, None)
+        self.lay_out_until_message_end(messages, last_index, tools, shared_prefix_bytes, None)
+            .await
     }
 
     /// Lays out the tokens that stay the same however `messages[index]` continues.
-    fn lay_out_until_message_end(
+    async fn lay_out_until_message_end(
         &self,
-        messages: &[Message],
+        messages: Vec<Message>,
         index: usize,
-        tools: &[serde_json::Value],
+        tools: Vec<serde_json::Value>,
         shared_prefix_bytes: usize,
         cache_salt: Option<CacheSalt>,
     ) -> Option<Layout> {
-        let lay_out_variant = |continuation| {
-            let (mut messages, tools) = (messages.to_vec(), tools.to_vec());
+        let templates = self.templates.clone();
+        let lay_out_variant = move |continuation| {
+            let (mut messages, tools) = (messages.clone(), tools.clone());
             messages[index].content.push(continuation);
-            self.templates
-                .lay_out_prompt(&Prompt::Chat { messages, tools }, shared_prefix_bytes)
-                .ok()
+            (templates.lay_out_prompt(&Prompt::Chat { messages, tools }, shared_prefix_bytes)).ok()
         };
-        let (layout, other) = (lay_out_variant('a')?, lay_out_variant('0')?);
+        let lay_out_variants = move || Some((lay_out_variant('a')?, lay_out_variant('0')?));
+        let (layout, other) = self.env.run_blocking(lay_out_variants).await??;
         let end = self
             .env
             .key_space

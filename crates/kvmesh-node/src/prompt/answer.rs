@@ -80,7 +80,7 @@ impl PromptRunner {
         let Err(error) = result else {
             // Lets the last token leave before the next turn is tokenized.
             tokio::task::yield_now().await;
-            self.household.record_conversation(job);
+            self.household.record_conversation(job).await;
             return Outcome::Finished;
         };
         job.send_event(CompletionEvent::Failed(error));

@@ -127,6 +127,14 @@ impl SelectedModel {
     }
 }
 
+/// A request with the template of its model.
+pub struct Selection {
+    model: SelectedModel,
+    request: CompletionRequest,
+    /// Set if the same prompt began to run while the selection waited.
+    early_completion: Option<Completion>,
+}
+
 impl From<SelectedName> for SelectedModel {
     fn from(selected: SelectedName) -> Self {
         Self {
@@ -167,12 +175,23 @@ impl Node {
         name: Option<&str>,
         request: CompletionRequest,
     ) -> Result<(SelectedModel, Completion), SelectError> {
+        let selection = self.select_model_for_request(name, request).await?;
+        self.submit_selection(selection).await
+    }
+
+    /// The part of [`Self::submit_to_model`] that waits for the mesh.
+    pub async fn select_model_for_request(
+        &self,
+        name: Option<&str>,
+        request: CompletionRequest,
+    ) -> Result<Selection, SelectError> {
         let name = name.unwrap_or_default();
         let has_tools = matches!(&request.prompt, Prompt::Chat { tools, .. } if !tools.is_empty());
         let mut wait = pin!(self.wait_for_model_and_profiles(name, has_tools));
         let (early_submission, is_template_current) = match futures::poll!(&mut wait) {
             Poll::Ready(result) => (None, result),
             Poll::Pending => {
+                let _permit = self.submitter().admit_wait()?;
                 let start_time = Instant::now();
                 let results = futures::join!(self.submit_early(name, &request), wait);
                 let duration_s = start_time.elapsed().as_secs_f64();
@@ -182,14 +201,33 @@ impl Node {
         };
         let mut model = self.resolve_model(name, is_template_current?).await?;
         let request = model.apply_template(self.templates(), request)?;
-        if let Some((early_model, completion)) = early_submission
-            && early_model.has_same_prompt(&model)
-        {
-            completion.monitor.discard_generation_time();
-            return Ok((model, completion));
-        }
-        let completion = self.submit(request)?;
-        Ok((model, completion))
+        let early_completion = early_submission
+            .filter(|(early_model, _)| early_model.has_same_prompt(&model))
+            .map(|(_, completion)| completion);
+        Ok(Selection {
+            model,
+            request,
+            early_completion,
+        })
+    }
+
+    /// The rest of [`Self::submit_to_model`].
+    pub async fn submit_selection(
+        &self,
+        selection: Selection,
+    ) -> Result<(SelectedModel, Completion), SelectError> {
+        let completion = match selection.early_completion {
+            Some(completion) => {
+                completion.monitor.discard_generation_time();
+                completion
+            }
+            None => {
+                self.submitter()
+                    .submit_without_blocking(selection.request)
+                    .await?
+            }
+        };
+        Ok((selection.model, completion))
     }
 
     /// An error is left to the submission after the wait, because a newer text may avoid it.
@@ -206,12 +244,13 @@ impl Node {
         if model.marks_text && self.mesh()?.names().list_names().iter().any(is_own_name) {
             return None;
         }
+        let request = model
+            .apply_template(self.templates(), request.clone())
+            .ok()?;
         let completion = self
-            .submit(
-                model
-                    .apply_template(self.templates(), request.clone())
-                    .ok()?,
-            )
+            .submitter()
+            .submit_without_blocking(request)
+            .await
             .ok()?;
         Some((model, completion))
     }

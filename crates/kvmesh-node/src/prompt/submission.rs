@@ -1,12 +1,14 @@
 //! Turns a request into a queued prompt and its fetch.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use derive_new::new;
 use kvmesh_core::fetch::Lookup;
-use kvmesh_engine::Prompt;
+use kvmesh_core::layout::{Boundaries, Layout};
+use kvmesh_engine::{Prompt, PromptChange, PromptError};
 use rand::RngExt;
-use tokio::sync::mpsc;
+use tokio::sync::{Mutex, Semaphore, SemaphorePermit, mpsc};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -18,8 +20,11 @@ use crate::prompt::monitor::PromptMonitor;
 use crate::prompt::request::{Completion, CompletionRequest, SubmitError};
 use crate::scheduling::jobs::{JobState, PromptJob};
 use crate::scheduling::work_queue::WorkQueue;
-use crate::templates::TemplateRegistry;
+use crate::templates::{Template, TemplateRegistry};
 use crate::transfer::reorder_buffer::{BufferedBytes, ReorderBuffer};
+
+/// Prose of this size has about 8,000 tokens.
+const MAX_SMALL_PROMPT_BYTES: usize = 32 << 10;
 
 #[derive(new)]
 pub struct Submitter {
@@ -31,23 +36,96 @@ pub struct Submitter {
     fetcher: Arc<Fetcher>,
     #[new(default)]
     buffered_bytes: BufferedBytes,
+    /// One thread tokenizes the small prompts and one the large ones, in the order of their arrival.
+    /// That bounds the memory of tokenizing, and no small prompt waits for a large one.
+    #[new(default)]
+    tokenizer_locks: [Arc<Mutex<()>>; 2],
+    queue_capacity: usize,
+    /// For the requests that wait for the mesh.
+    #[new(value = "Semaphore::new(queue_capacity.clamp(1, Semaphore::MAX_PERMITS))")]
+    wait_permits: Semaphore,
+}
+
+struct TokenizedRequest {
+    request: CompletionRequest,
+    layout: Layout,
+    prompt_changes: Vec<PromptChange>,
+    template: Option<Arc<Template>>,
+    marked_text: String,
+}
+
+impl TokenizedRequest {
+    fn new(templates: &TemplateRegistry, request: CompletionRequest) -> Result<Self, SubmitError> {
+        // A request that has waited for a text gets it before the log announces it.
+        templates.update_published_texts();
+        let marked_text =
+            templates.find_marked_text(&request.prompt, request.shared_prefix_bytes)?;
+        let (layout, prompt_changes) =
+            templates.lay_out_salted_prompt(&request.prompt, marked_text, request.cache_salt)?;
+        Ok(Self {
+            template: templates.find_template(&layout, marked_text),
+            marked_text: marked_text.to_owned(),
+            request,
+            layout,
+            prompt_changes,
+        })
+    }
 }
 
 impl Submitter {
+    /// Requests that wait for the mesh have a limit of their own, so that they exclude no others.
+    pub fn admit_wait(&self) -> Result<SemaphorePermit<'_>, SubmitError> {
+        let queue_capacity = self.queue_capacity;
+        (self.wait_permits.try_acquire()).or(Err(SubmitError::QueueFull { queue_capacity }))
+    }
+
+    /// Tokenizes on the calling thread.
     pub fn submit_prompt(&self, request: CompletionRequest) -> Result<Completion, SubmitError> {
+        self.queue_prompt(TokenizedRequest::new(&self.templates, request)?)
+    }
+
+    /// Like [`Self::submit_prompt`], but tokenizes on another thread.
+    pub async fn submit_without_blocking(
+        &self,
+        request: CompletionRequest,
+    ) -> Result<Completion, SubmitError> {
+        let count_withdrawals = || self.templates.withdrawal_count.load(Ordering::Relaxed);
+        let (withdrawal_count, templates) = (count_withdrawals(), self.templates.clone());
+        let lock = &self.tokenizer_locks[usize::from(is_large_prompt(&request.prompt))];
+        let guard = lock.clone().lock_owned().await;
+        let result = self.env.run_blocking(move || {
+            let _guard = guard;
+            TokenizedRequest::new(&templates, request)
+        });
+        let mut tokenized = (result.await)
+            .ok_or_else(|| PromptError("the tokenizer failed on this prompt".into()))??;
+        // The mark is older than a withdrawal, so it must not share the text again.
+        let boundaries = tokenized.layout.boundaries();
+        if boundaries.is_marked() && count_withdrawals() != withdrawal_count {
+            let tokens = tokenized.layout.tokens().to_vec();
+            let boundaries = Boundaries {
+                marked: 0,
+                ..boundaries
+            };
+            tokenized.layout = Layout::new(&self.env.key_space, tokens, boundaries);
+            tokenized.template = None;
+        }
+        self.queue_prompt(tokenized)
+    }
+
+    fn queue_prompt(&self, tokenized: TokenizedRequest) -> Result<Completion, SubmitError> {
+        let TokenizedRequest {
+            request,
+            layout,
+            prompt_changes,
+            template,
+            marked_text,
+        } = tokenized;
         let submitted_at = Instant::now();
-        // A request that has waited for a text gets it before the log announces it.
-        self.templates.update_published_texts();
-        let marked_text = self
-            .templates
-            .find_marked_text(&request.prompt, request.shared_prefix_bytes)?;
-        let (layout, prompt_changes) = self.templates.lay_out_salted_prompt(
-            &request.prompt,
-            request.shared_prefix_bytes,
-            request.cache_salt,
-        )?;
         let free_tokens = self.env.model_info.context_tokens - layout.tokens().len();
-        let template = self.templates.find_template(&layout, marked_text);
+        if let Some(template) = &template {
+            (self.templates).record_template(template, &layout, &marked_text);
+        }
         let (events, receiver) = mpsc::unbounded_channel();
         let cancellation = CancellationToken::new();
         let lookup_id = self.env.lock_rng().random();
@@ -122,4 +200,13 @@ impl Submitter {
             _cancel_on_drop: cancellation.drop_guard(),
         })
     }
+}
+
+/// Counts no tools or calls, whose size is only known once they are rendered.
+fn is_large_prompt(prompt: &Prompt) -> bool {
+    let text_bytes = match prompt {
+        Prompt::Raw(text) => text.len(),
+        Prompt::Chat { messages, .. } => messages.iter().map(|message| message.content.len()).sum(),
+    };
+    text_bytes > MAX_SMALL_PROMPT_BYTES
 }

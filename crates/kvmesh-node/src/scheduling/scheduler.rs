@@ -41,7 +41,7 @@ impl Scheduler {
     pub async fn run_scheduler(self: Arc<Self>, mut sequence: EngineSequence) {
         let mut preemptor = None;
         loop {
-            while self.work.count_prompts() == 0 && self.household.lay_out_next_prefix() {
+            while self.work.count_prompts() == 0 && self.household.lay_out_next_prefix().await {
                 tokio::task::yield_now().await;
             }
             if preemptor.is_none() {

@@ -6,9 +6,10 @@ mod prompts;
 pub mod published;
 pub mod withdrawal;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use derive_new::new;
 use itertools::{EitherOrBoth, Itertools};
@@ -22,8 +23,9 @@ use parking_lot::Mutex;
 
 use self::library::Library;
 use self::profiles::ProfileCache;
-use self::published::{PublishedText, PublishedTexts};
+use self::published::{PublishedText, PublishedTexts, TextName};
 use crate::environment::Environment;
+use crate::status::TemplateStatus;
 
 /// Precedes a template's name in the `base_name` of its staged text. No published name has a colon.
 const STAGED_NAME_PREFIX: &str = "staged:";
@@ -56,6 +58,9 @@ pub struct TemplateRegistry {
     /// What `published` was derived from, in name order.
     #[new(default)]
     loaded_templates: Mutex<Vec<PublishedTemplate>>,
+    /// The versions of the published texts that end before their first block.
+    #[new(default)]
+    blockless_versions: Mutex<BTreeMap<TextName, u64>>,
     /// Of the texts that changed since the last [`Self::load_published_texts`].
     #[new(default)]
     changed_names: Mutex<BTreeSet<String>>,
@@ -71,6 +76,9 @@ pub struct TemplateRegistry {
     /// Limits other members' texts to one thread.
     #[new(default)]
     background_resolution: tokio::sync::Mutex<()>,
+    /// Increases whenever this box withdraws a text.
+    #[new(default)]
+    pub withdrawal_count: AtomicU64,
 }
 
 impl TemplateRegistry {
@@ -78,9 +86,43 @@ impl TemplateRegistry {
         self.published.lock().list_texts()
     }
 
+    /// Every published text that fits the context, with those in effect first. One without a block
+    /// needs no computation, so it counts as saved.
+    pub fn list_statuses(&self, is_saved: impl Fn(&BlockId) -> bool) -> Vec<TemplateStatus> {
+        let texts = self.get_published_texts();
+        let mut blocks_by_name = BTreeMap::from_iter(
+            (self.blockless_versions.lock().iter())
+                .map(|(name, version)| (name.clone(), (*version, &[][..]))),
+        );
+        for text in &texts {
+            blocks_by_name.insert(
+                (text.is_staged, text.name.clone()),
+                (text.version, &text.blocks[..]),
+            );
+        }
+        let count_tokens = |id: &BlockId| usize::from(id.token_count);
+        (blocks_by_name.iter())
+            .map(|((is_staged, name), (version, blocks))| TemplateStatus {
+                name: name.clone(),
+                version: *version,
+                is_staged: *is_staged,
+                has_staged_edit: !is_staged && blocks_by_name.contains_key(&(true, name.clone())),
+                token_count: blocks.iter().map(count_tokens).sum(),
+                saved_token_count: blocks
+                    .iter()
+                    .filter(|id| is_saved(id))
+                    .map(count_tokens)
+                    .sum(),
+            })
+            .collect()
+    }
+
     /// Returns the names of the texts that changed since the last call.
-    pub fn load_published_texts(&self) -> BTreeSet<String> {
-        self.update_published_texts();
+    pub async fn load_published_texts(self: &Arc<Self>) -> BTreeSet<String> {
+        let templates = self.clone();
+        self.env
+            .run_blocking(move || templates.update_published_texts())
+            .await;
         std::mem::take(&mut self.changed_names.lock())
     }
 
@@ -98,10 +140,19 @@ impl TemplateRegistry {
             for is_staged in [false, true] {
                 let text =
                     template.and_then(|template| self.tokenize_published_text(template, is_staged));
+                let text_name = (is_staged, name.clone());
+                match text.as_ref().filter(|text| text.blocks.is_empty()) {
+                    Some(text) => self
+                        .blockless_versions
+                        .lock()
+                        .insert(text_name.clone(), text.version),
+                    None => self.blockless_versions.lock().remove(&text_name),
+                };
+                let text = text.filter(|text| !text.blocks.is_empty());
                 if let Some(text) = text.as_ref().filter(|_| !is_staged) {
                     self.env.record_event(text.create_load_event());
                 }
-                let (mut published, text_name) = (self.published.lock(), (is_staged, name.clone()));
+                let mut published = self.published.lock();
                 if text.is_some() || published.get(&text_name).is_some() {
                     self.changed_names.lock().insert(name.clone());
                 }
@@ -229,19 +280,17 @@ impl TemplateRegistry {
         text: Arc<TemplateText>,
     ) -> Option<Arc<Template>> {
         let _guard = self.background_resolution.lock().await;
-        let (templates, (sender, receiver)) = (self.clone(), tokio::sync::oneshot::channel());
-        self.env.platform.spawner.spawn_blocking(Box::new(move || {
-            let _ = sender.send(templates.resolve_template(text));
-        }));
-        receiver.await.ok()?
+        let templates = self.clone();
+        (self
+            .env
+            .run_blocking(move || templates.resolve_template(text)))
+        .await?
     }
 
     fn encode_template(&self, text: &str) -> Option<Vec<Token>> {
         let mut tokens = self.env.tokenizer.encode_template(text).ok()?;
         tokens.truncate(self.env.key_space.align_down(tokens.len()));
-        (1..self.env.model_info.context_tokens)
-            .contains(&tokens.len())
-            .then_some(tokens)
+        (tokens.len() < self.env.model_info.context_tokens).then_some(tokens)
     }
 
     /// Verifying, advertising and reporting a template each resolve it.
@@ -255,7 +304,9 @@ impl TemplateRegistry {
         {
             return tokens.clone();
         }
-        let tokens = self.encode_template(text);
+        let tokens = self
+            .encode_template(text)
+            .filter(|tokens| !tokens.is_empty());
         let mut recent_tokens = self.recent_tokens.lock();
         recent_tokens.truncate(MAX_RECENT_TEXT_COUNT - 1);
         recent_tokens.push_front((digest, tokens.clone()));

@@ -16,7 +16,8 @@ impl TemplateRegistry {
         prompt: &Prompt,
         shared_prefix_bytes: usize,
     ) -> Result<Layout, SubmitError> {
-        let (layout, _) = self.lay_out_salted_prompt(prompt, shared_prefix_bytes, None)?;
+        let marked_text = self.find_marked_text(prompt, shared_prefix_bytes)?;
+        let (layout, _) = self.lay_out_salted_prompt(prompt, marked_text, None)?;
         Ok(layout)
     }
 
@@ -24,10 +25,9 @@ impl TemplateRegistry {
     pub fn lay_out_salted_prompt(
         &self,
         prompt: &Prompt,
-        shared_prefix_bytes: usize,
+        marked_text: &str,
         cache_salt: Option<CacheSalt>,
     ) -> Result<(Layout, Vec<PromptChange>), SubmitError> {
-        let marked_text = self.find_marked_text(prompt, shared_prefix_bytes)?;
         let tool_offset = self.find_tool_offset(prompt, marked_text);
         let encoded = self
             .env
@@ -97,12 +97,16 @@ impl TemplateRegistry {
         if !self.env.policy.uses_rendezvous || self.env.peers.is_none() {
             return None;
         }
-        let is_marked = layout.boundaries().is_marked();
-        let template = if is_marked {
-            self.resolve_template(self.split_marked_text(marked_text))?
+        if layout.boundaries().is_marked() {
+            self.resolve_template(self.split_marked_text(marked_text))
         } else {
-            self.resolve_published(layout.get_anchor()?)?
-        };
+            self.resolve_published(layout.get_anchor()?)
+        }
+    }
+
+    /// Adds the result of [`Self::find_template`] to the library.
+    pub fn record_template(&self, template: &Template, layout: &Layout, marked_text: &str) {
+        let is_marked = layout.boundaries().is_marked();
         let (id, now_s) = (template.version.id, self.env.get_uptime_s());
         let is_new = self.library.get_text(&id).is_none();
         let is_own = || {
@@ -121,7 +125,6 @@ impl TemplateRegistry {
         if is_new {
             self.remove_expired_texts();
         }
-        Some(template)
     }
 
     /// Every box has such a text already, and only its author can withdraw it.

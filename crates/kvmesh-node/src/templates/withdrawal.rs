@@ -1,6 +1,7 @@
 //! Ends the sharing of a marked text.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use derive_new::new;
 use kvmesh_net::mesh::Urgency;
@@ -39,6 +40,7 @@ impl Withdrawer {
 
     /// Stops serving the text and the state of `text` at once, and then deletes its blocks.
     pub fn withdraw_text(self: &Arc<Self>, text: &str) {
+        (self.templates.withdrawal_count).fetch_add(1, Ordering::Relaxed);
         let template = self
             .templates
             .resolve_template(self.templates.split_marked_text(text));

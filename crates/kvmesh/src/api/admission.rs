@@ -1,4 +1,4 @@
-//! One limit for all requests that wait, whether for a schema's trial, the mesh or the engine.
+//! Limits the requests that wait, whether for a schema's trial, the mesh or the engine.
 
 use std::sync::Arc;
 
@@ -15,35 +15,39 @@ use super::memory_limits::get_memory_limits;
 const COPY_COUNT: usize = 2;
 /// The smallest hash table and entry list of an object.
 const OBJECT_BYTES: usize = 128;
+/// A prompt of more bytes must leave room for short ones before its tokens are known.
+const MAX_SMALL_REQUEST_BYTES: usize = 128 << 10;
 
 pub struct Admission {
     queue_capacity: usize,
-    /// For `queue_capacity` long prompts, as many short ones, and the running request.
+    /// For the running request, and `queue_capacity` each of long prompts, short ones, those that
+    /// wait for a trial, and those that wait for the mesh. The node limits all but the trials.
     request_permits: Arc<Semaphore>,
-    /// For the requests that the node does not have yet, none of which is running.
-    preparation_permits: Arc<Semaphore>,
+    trial_permits: Arc<Semaphore>,
+    lookup_permits: Arc<Semaphore>,
     byte_permits: Arc<Semaphore>,
-}
-
-pub struct Permits {
-    pub until_submission: OwnedSemaphorePermit,
-    pub until_end: [OwnedSemaphorePermit; 2],
 }
 
 impl Admission {
     pub fn new(queue_capacity: usize) -> Self {
-        let permit_count = queue_capacity.clamp(1, Semaphore::MAX_PERMITS / 2 - 1);
+        let permit_count = queue_capacity.clamp(1, Semaphore::MAX_PERMITS / 4 - 1);
         Self {
             queue_capacity,
-            request_permits: Arc::new(Semaphore::new(2 * permit_count + 1)),
-            preparation_permits: Arc::new(Semaphore::new(permit_count)),
+            request_permits: Arc::new(Semaphore::new(4 * permit_count + 1)),
+            trial_permits: Arc::new(Semaphore::new(permit_count)),
+            lookup_permits: Arc::new(Semaphore::new(permit_count)),
             byte_permits: Arc::new(Semaphore::new(get_memory_limits().max_waiting_bytes)),
         }
     }
 
     /// For a request that only resolves a model's name. It needs no engine, so a busy one does not refuse it.
     pub fn admit_lookup(&self) -> Result<OwnedSemaphorePermit, SubmitError> {
-        self.acquire_slot(&self.preparation_permits)
+        self.acquire_slot(&self.lookup_permits)
+    }
+
+    /// For the trial of an admitted request's schemas.
+    pub fn admit_trial(&self) -> Result<OwnedSemaphorePermit, SubmitError> {
+        self.acquire_slot(&self.trial_permits)
     }
 
     fn acquire_slot(&self, permits: &Arc<Semaphore>) -> Result<OwnedSemaphorePermit, SubmitError> {
@@ -55,24 +59,28 @@ impl Admission {
         &self,
         prompt: &Prompt,
         format: &OutputFormat,
-    ) -> Result<Permits, ApiError> {
+    ) -> Result<[OwnedSemaphorePermit; 2], ApiError> {
         let slot = self.acquire_slot(&self.request_permits)?;
-        let until_submission = self.acquire_slot(&self.preparation_permits)?;
         let max_bytes = get_memory_limits().max_waiting_bytes;
         // A larger request is admitted alone, beside small ones.
-        let byte_count =
-            (COPY_COUNT * estimate_request_bytes(prompt, format)).min(max_bytes / 6 * 5);
+        let request_bytes = estimate_request_bytes(prompt, format);
+        let byte_count = (COPY_COUNT * request_bytes).min(max_bytes / 6 * 5);
         let bytes = (self.byte_permits.clone())
             .try_acquire_many_owned(byte_count as u32)
             .map_err(|_| create_memory_error())?;
-        Ok(Permits {
-            until_submission,
-            until_end: [slot, bytes],
-        })
+        if request_bytes > MAX_SMALL_REQUEST_BYTES {
+            self.check_reserve()?;
+        }
+        Ok([slot, bytes])
     }
 
-    /// Call this for an admitted request that turns out to be long. It must leave memory for short ones.
+    /// Call this for an admitted request that turns out to be long. It must leave room for short ones.
     pub fn check_reserve(&self) -> Result<(), ApiError> {
+        let queue_capacity = self.queue_capacity;
+        if self.request_permits.available_permits() < queue_capacity.min(Semaphore::MAX_PERMITS / 4)
+        {
+            return Err(SubmitError::QueueFull { queue_capacity }.into());
+        }
         let reserved_bytes = get_memory_limits().max_waiting_bytes / 12;
         match self.byte_permits.available_permits() >= reserved_bytes {
             true => Ok(()),

@@ -91,13 +91,12 @@ impl Server {
         let wait_timer = generation.wait_timer.clone();
         let permits = (self.admission).admit_request(&generation.prompt, &generation.format)?;
         let result = self.submit_generation(&headers, generation).await;
-        drop(permits.until_submission);
         let answer = result.inspect_err(|error| {
             wait_timer.exclude_from_log();
             // A stream may already have its status.
             wait_timer.record_failure(error.get_cause());
         })?;
-        Ok(answer.with_permits(permits.until_end.into()))
+        Ok(answer.with_permits(permits.into()))
     }
 
     async fn submit_generation(
@@ -146,6 +145,7 @@ impl Server {
         let schemas = if format == OutputFormat::Text && callable_tools.is_empty() {
             AdmittedSchemas::default()
         } else {
+            let _permit = self.admission.admit_trial()?;
             let prefix = sampling.answer_prefix.clone();
             (self.schema_queue)
                 .run_trial(move |process| admit_schemas(process, format, callable_tools, &prefix))
@@ -170,8 +170,9 @@ impl Server {
             is_streamed,
         };
         // The last wait, so that the template's text is current at the first token.
-        let submission = self.node.submit_to_model(model_name.as_deref(), request);
-        let (model, completion) = wait_timer.measure_sync(submission).await?;
+        let selection = (self.node).select_model_for_request(model_name.as_deref(), request);
+        let selection = wait_timer.measure_sync(selection).await?;
+        let (model, completion) = self.node.submit_selection(selection).await?;
         if completion.is_long_prefill {
             self.admission.check_reserve()?;
         }

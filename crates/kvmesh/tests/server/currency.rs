@@ -136,3 +136,16 @@ fn restarted_box_votes_while_its_model_loads() {
     process.wait().unwrap();
     assert_eq!(response.parse_json()["kvmesh"]["is_template_current"], true);
 }
+
+#[test]
+fn requests_that_wait_for_the_quorum_exclude_no_other_prompt() {
+    let [mut test_box, other_box] = start_pair("Quiet hours start at ten.");
+    other_box.send_signal(Signal::STOP);
+    test_box.stop_process(Signal::TERM);
+    test_box.config.http.queue_capacity = 1;
+    test_box.start_process();
+    stream_during_wait(&test_box, || {
+        test_box.check_answer("Be brief.", "Hello", false);
+        other_box.send_signal(Signal::CONT);
+    });
+}
