@@ -135,15 +135,19 @@ fn estimate_value_bytes(value: &Value) -> usize {
 #[test]
 fn requests_count_against_the_capacity_before_their_submission() {
     let admission = Admission::new(2);
-    let admit_request = || admission.admit_request(&Prompt::Raw("a".into()), &OutputFormat::Text);
-    let (first, second) = (admit_request().unwrap(), admit_request().unwrap());
-    assert!(admit_request().is_err());
+    let _trials = [(); 2].map(|()| admission.admit_trial().unwrap());
+    assert!(admission.admit_trial().is_err());
+    let _lookups = [(); 2].map(|()| admission.admit_lookup().unwrap());
     assert!(admission.admit_lookup().is_err());
-    // One of the two now runs.
-    drop((first.until_submission, second.until_submission));
-    // The node decides whether the others are short enough to wait beside long ones.
-    let _submitted = [(); 3].map(|()| admit_request().unwrap().until_end);
-    assert!(admit_request().is_err());
+    let admit_requests = |text: &str| {
+        let prompt = Prompt::Raw(text.into());
+        Vec::from_iter(std::iter::from_fn(|| {
+            admission.admit_request(&prompt, &OutputFormat::Text).ok()
+        }))
+    };
+    // The node decides which of them wait for the mesh, and which are short enough to wait beside long ones.
+    let large_requests = admit_requests(&"a".repeat(MAX_SMALL_REQUEST_BYTES + 1));
+    assert_eq!((large_requests.len(), admit_requests("a").len()), (7, 2));
 }
 
 #[test]
