@@ -1,5 +1,6 @@
 //! A small simulated mesh of nodes.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -7,6 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use kvmesh_core::Token;
 use kvmesh_core::attestation::rank_verifiers;
 use kvmesh_core::block::VerifiedSlice;
@@ -24,6 +26,7 @@ use kvmesh_log::templates::TemplateEdit;
 use kvmesh_net::mesh::{Credentials, MemberTopic, Mesh, MeshConfig, Operator, Urgency};
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{CompletionEvent, CompletionRequest, Node, NodeConfig, Policy, TokenSources};
+use kvmesh_platform::Spawner;
 use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -156,6 +159,8 @@ pub struct Settings {
     pub overflowing_index: Option<usize>,
     /// The boxes from this index on have a second invitation, which stays open.
     pub first_batch_size: usize,
+    /// The duration of each computation on another thread. With it, no prompt may be tokenized elsewhere.
+    pub blocking_delay: Option<Duration>,
 }
 
 impl Default for Settings {
@@ -171,6 +176,7 @@ impl Default for Settings {
 
             overflowing_index: None,
             first_batch_size: usize::MAX,
+            blocking_delay: None,
             corrupt_slice: |slice| [&[!slice[0]], &slice[1..]].concat().into(),
         }
     }
@@ -245,7 +251,11 @@ impl TestMesh {
     }
 
     async fn start_node(&self, index: usize) -> Node {
-        let platform = self.network.start_node(index);
+        let mut platform = self.network.start_node(index);
+        if let Some(delay) = self.settings.blocking_delay {
+            let spawner = platform.spawner.clone();
+            platform.spawner = Arc::new(DelayingSpawner { spawner, delay });
+        }
         let key_pair = KeyPair::from_seed([index as u8; 32]);
         let mut model = load_model(StandInConfig {
             is_compact: self.settings.is_compact,
@@ -254,6 +264,7 @@ impl TestMesh {
         model.tokenizer = Arc::new(CountingTokenizer {
             tokenizer: model.tokenizer,
             call_count: self.template_encoding_counts[index].clone(),
+            requires_other_thread: self.settings.blocking_delay.is_some(),
         });
         model.engine = Box::new(FaultyEngine {
             engine: model.engine,
@@ -477,7 +488,33 @@ impl Engine for FaultyEngine {
     }
 }
 
+thread_local! {
+    static IS_OTHER_THREAD: Cell<bool> = const { Cell::new(false) };
+}
+
+struct DelayingSpawner {
+    spawner: Arc<dyn Spawner>,
+    delay: Duration,
+}
+
+impl Spawner for DelayingSpawner {
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.spawner.spawn(task);
+    }
+
+    fn spawn_blocking(&self, computation: Box<dyn FnOnce() + Send>) {
+        let delay = self.delay;
+        self.spawn(Box::pin(async move {
+            sleep(delay).await;
+            IS_OTHER_THREAD.set(true);
+            computation();
+            IS_OTHER_THREAD.set(false);
+        }));
+    }
+}
+
 struct CountingTokenizer {
+    requires_other_thread: bool,
     tokenizer: Arc<dyn Tokenizer>,
     call_count: Arc<AtomicUsize>,
 }
@@ -488,6 +525,10 @@ impl Tokenizer for CountingTokenizer {
         prompt: &Prompt,
         tool_offset: usize,
     ) -> Result<EncodedPrompt, PromptError> {
+        assert!(
+            IS_OTHER_THREAD.get() || !self.requires_other_thread,
+            "a prompt blocks the node's thread"
+        );
         self.tokenizer.encode_with_tool_offset(prompt, tool_offset)
     }
 

@@ -19,5 +19,6 @@ mod privacy;
 mod replication;
 mod serving;
 mod shared_texts;
+mod submission;
 mod upgrade;
 mod wrong_state;

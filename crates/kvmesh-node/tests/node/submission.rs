@@ -1,0 +1,136 @@
+//! What happens to a request before it reaches the engine's queue.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use kvmesh_engine::EngineProfile;
+use kvmesh_engine::stand_in::StandInConfig;
+use kvmesh_node::{CompletionEvent, CompletionRequest, Node, SelectError, SubmitError};
+use kvmesh_sim::run_simulation;
+use tokio::time::{Instant, sleep};
+
+use crate::harness::*;
+
+const TOKENIZER_DELAY: Duration = Duration::from_secs(1);
+
+async fn start_with_slow_tokenizer() -> TestMesh {
+    let settings = Settings {
+        blocking_delay: Some(TOKENIZER_DELAY),
+        queue_capacity: 16,
+        ..Settings::default()
+    };
+    TestMesh::start(3, settings).await
+}
+
+/// Returns the time of the submission.
+async fn answer_request(
+    node: &Node,
+    name: Option<&str>,
+    request: CompletionRequest,
+) -> Result<Instant, SelectError> {
+    let (_, mut completion) = node.submit_to_model(name, request).await?;
+    let submission_time = Instant::now();
+    while let Some(event) = completion.next_event().await {
+        assert!(!matches!(event, CompletionEvent::Failed(_)), "{event:?}");
+    }
+    Ok(submission_time)
+}
+
+#[test]
+fn prompts_are_tokenized_on_other_threads_and_a_small_one_waits_for_no_large_one() {
+    run_simulation(async {
+        let mesh = start_with_slow_tokenizer().await;
+        let (large_text, start_time) = ("a".repeat(40_000), Instant::now());
+        let texts = [&large_text, &large_text, &create_text("rule", 100)];
+        let requests =
+            texts.map(|text| answer_request(&mesh.nodes[1], None, create_request(text, 0)));
+        let delays = (join_all(requests).await.into_iter()).map(|time| time.unwrap() - start_time);
+        assert!(delays.eq([1, 2, 1].map(|count| count * TOKENIZER_DELAY)));
+        // The idle box tokenizes the next turns and the prefixes.
+        sleep_seconds(60).await;
+    });
+}
+
+#[test]
+fn text_that_is_withdrawn_while_its_prompt_is_tokenized_stays_withdrawn() {
+    for is_withdrawn in [false, true] {
+        run_simulation(async {
+            let mesh = start_with_slow_tokenizer().await;
+            let (node, text) = (&mesh.nodes[1], create_text("rule", 600));
+            let withdraw_text = async {
+                sleep(TOKENIZER_DELAY / 2).await;
+                is_withdrawn.then(|| node.withdraw_text(&text));
+            };
+            let answer = answer_request(node, None, create_marked_request(&text));
+            tokio::join!(answer, withdraw_text).0.unwrap();
+            assert_eq!(node.list_marked_texts(&[]).is_empty(), is_withdrawn);
+        });
+    }
+}
+
+#[test]
+fn requests_that_wait_for_the_quorum_have_a_limit_of_their_own() {
+    run_simulation(async {
+        let mut mesh = TestMesh::start(3, Settings::default()).await;
+        mesh.publish_template("house", "Quiet hours start at ten.")
+            .await;
+        sleep_seconds(60).await;
+        (0..3).for_each(|index| mesh.network.kill_node(index));
+        mesh.start_node_again(1).await;
+        let send_request = async |(index, name)| {
+            sleep_seconds(2 * index as u64).await;
+            answer_request(&mesh.nodes[1], name, create_request("Be brief.", 0)).await
+        };
+        let names = [Some("house"), Some("house"), Some("house"), None];
+        let results = join_all(names.into_iter().enumerate().map(send_request)).await;
+        assert!(
+            matches!(
+                results[..],
+                [
+                    Ok(_),
+                    Ok(_),
+                    Err(SelectError::Submit(SubmitError::QueueFull { .. })),
+                    Ok(_)
+                ]
+            ),
+            "{results:?}"
+        );
+    });
+}
+
+#[test]
+fn text_without_a_whole_slice_is_reported_as_saved() {
+    run_simulation(async {
+        let profile = EngineProfile {
+            reuses_whole_slices: true,
+            ..EngineProfile::default()
+        };
+        let settings = Settings {
+            engine: StandInConfig::default().with_profile(profile),
+            ..Settings::default()
+        };
+        let mesh = TestMesh::start(3, settings).await;
+        let list_statuses = async || {
+            sleep_seconds(60).await;
+            let statuses = mesh.nodes[1].get_status().published_templates.into_iter();
+            Vec::from_iter(statuses.map(|status| {
+                assert_eq!(status.saved_token_count, status.token_count);
+                (
+                    status.version,
+                    status.is_staged,
+                    status.has_staged_edit,
+                    status.token_count > 0,
+                )
+            }))
+        };
+        mesh.publish_template("house", &create_text("rule", 100))
+            .await;
+        mesh.stage_template("house", "Be brief.").await;
+        assert_eq!(
+            list_statuses().await,
+            [(2, false, true, true), (2, true, false, false)]
+        );
+        mesh.publish_template("house", "Be brief.").await;
+        assert_eq!(list_statuses().await, [(3, false, false, false)]);
+    });
+}
