@@ -19,7 +19,7 @@ print_diagnostics() {
 }
 
 install_package() {
-    apt-get install --yes -qq -o Dpkg::Use-Pty=0 -o Dpkg::Options::=--force-confold "$1"
+    apt-get install --yes -qq -o Dpkg::Use-Pty=0 "$1" </dev/null
 }
 
 get_unit_property() {
@@ -66,6 +66,46 @@ check_first_boot() {
     runuser --user nobody -- cat /etc/kvmesh/kvmesh.toml && fail_test "any user can read the API key"
     assert_equal "prompt text in the log" "" "$(journalctl --unit kvmesh | grep 'is open')"
     systemd-analyze security --no-pager --threshold 15 kvmesh | grep -v '^[✓+]'
+}
+
+# cloud-init orders the network before sysinit.target.
+check_cloud_init_boot() {
+    wait_until systemctl is-active multi-user.target
+    assert_equal "ordering cycles" "" "$(journalctl --boot | grep 'ordering cycle')"
+    assert_equal "the units" "active active active" "$(systemctl is-active networking cloud-init kvmesh | xargs)"
+}
+
+fill_card() {
+    fallocate --length 10G /large-file || true
+    for _ in 1 2; do
+        cat /dev/zero >>/large-file-2 || true
+        sync
+    done
+} 2>/dev/null
+
+# Usage: check_restart DESCRIPTION [COMMAND], where COMMAND maintains the fault.
+check_restart() {
+    systemctl kill --signal KILL --kill-whom main kvmesh
+    for _ in $(seq 60); do
+        sleep 2
+        "${2:-true}"
+        # A full card cannot record the new owner token, which `kvmesh ask` would need.
+        ! curl --silent --fail --output /dev/null 127.0.0.1:11435/api/chat \
+            --data '{"messages": [{"role": "user", "content": "Hello"}], "options": {"num_predict": 2}}' || return 0
+    done
+    fail_test "the service did not restart with a $1 card"
+}
+
+check_faulty_card() {
+    wait_until systemctl is-active kvmesh
+    fill_card
+    check_restart full fill_card
+    rm /large-file /large-file-2
+    # As ext4's errors=remount-ro does after an I/O error.
+    sync
+    echo u >/proc/sysrq-trigger
+    wait_until test ! -w /etc
+    check_restart read-only
 }
 
 start_peer() {
@@ -232,8 +272,8 @@ check_real_model_memory() {
     assert_json "the real model" "$(kvmesh ask --json --max-tokens 8 "What is the capital of France?")" \
         '.answer | contains("Paris")'
     grep -E 'VmHWM|MemTotal|MemAvailable' "/proc/$(get_unit_property MainPID)/status" /proc/meminfo
-    # The context is allocated at the start. Filling it adds under 64 MB; see tests/test_real_model.py.
-    assert_equal "64 MB left of 512 MB" 1 "$(awk '/MemAvailable/ { print ($2 > 65536) }' /proc/meminfo)"
+    # Filling the context adds 87 MB, and the buffers 30 MB.
+    assert_equal "120 MB left of 512 MB" 1 "$(awk '/MemAvailable/ { print ($2 * 1024 > 120e6) }' /proc/meminfo)"
     assert_equal "restarts" 0 "$(get_unit_property NRestarts)"
 }
 
