@@ -218,7 +218,7 @@ impl Node {
     ) -> Result<(SelectedModel, Completion), SelectError> {
         let completion = match selection.early_completion {
             Some(completion) => {
-                completion.monitor.discard_generation_time();
+                completion.monitor.release_answer();
                 completion
             }
             None => {
@@ -252,6 +252,7 @@ impl Node {
             .submit_without_blocking(request)
             .await
             .ok()?;
+        completion.monitor.withhold_answer();
         Some((model, completion))
     }
 

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::activity::ActivityTimer;
+use crate::scheduling::priority::Withholding;
 
 /// What a client is waiting for. Status reports encode the variant's index.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -93,6 +94,7 @@ struct MonitorState {
     step: Range<usize>,
     /// `None` until the prefill has ended.
     saved_time_s: Option<f64>,
+    withholding: Withholding,
 }
 
 impl PromptMonitor {
@@ -109,6 +111,7 @@ impl PromptMonitor {
                 timer: CauseTimer::new(WaitCause::Queue),
                 step: 0..0,
                 saved_time_s: None,
+                withholding: Withholding::Never,
             }),
             activities: Mutex::new(ActivityTimer::new()),
         }
@@ -167,9 +170,21 @@ impl PromptMonitor {
         self.state.lock().saved_time_s = Some(saved_time_s);
     }
 
-    /// Discards the time for which tokens were generated ahead of a [`WaitCause::Sync`].
-    pub(crate) fn discard_generation_time(&self) {
-        let timer = &mut self.state.lock().timer;
+    pub(crate) fn get_withholding(&self) -> Withholding {
+        self.state.lock().withholding
+    }
+
+    /// Call when the prompt runs ahead of a [`WaitCause::Sync`].
+    pub(crate) fn withhold_answer(&self) {
+        self.state.lock().withholding = Withholding::Active;
+    }
+
+    /// Also discards the time for which tokens were generated meanwhile.
+    pub(crate) fn release_answer(&self) {
+        let MonitorState {
+            timer, withholding, ..
+        } = &mut *self.state.lock();
+        *withholding = Withholding::Ended;
         timer.earlier_durations.remove(&WaitCause::Generation);
         if timer.cause == WaitCause::Generation {
             timer.start_time = Instant::now();

@@ -96,6 +96,7 @@ impl PromptJob {
         };
         let missing_tokens = count_missing_tokens(position.max(self.continued_tokens));
         Progress {
+            withholding: self.monitor.get_withholding(),
             missing_tokens,
             unprepared_tokens: match position < self.continued_tokens {
                 true => count_missing_tokens(position).saturating_sub(missing_tokens),

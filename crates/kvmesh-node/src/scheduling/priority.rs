@@ -24,8 +24,20 @@ const LONG_AGING_RATE: f64 = 0.3;
 /// A prompt cannot be interrupted for this share of its total wait, so that it progresses under any load.
 const QUANTUM_SHARE: f64 = 0.01;
 
+/// Whether a prompt's answer waits for the mesh, which can take a minute.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Withholding {
+    #[default]
+    Never,
+    /// It uses the engine only while no other prompt needs it.
+    Active,
+    /// It takes the engine back from a later long prefill.
+    Ended,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
+    pub withholding: Withholding,
     /// Prompt tokens that are neither in the engine nor cached, except for `unprepared_tokens`.
     pub missing_tokens: usize,
     /// Of the conversation's last answer. Someone waits for a next turn, so it counts as short even
@@ -54,6 +66,10 @@ impl Progress {
         self.missing_tokens > MAX_PREEMPTING_TOKENS
     }
 
+    fn is_withheld(&self) -> bool {
+        self.withholding == Withholding::Active
+    }
+
     /// Lower is more urgent.
     fn compute_rank(&self, prefill_tokens_per_s: f64, aging_rate: f64) -> f64 {
         let answer_tokens = if self.is_unread() {
@@ -69,8 +85,19 @@ impl Progress {
     pub fn may_preempt(&self, running: &Self, run_time: Duration) -> bool {
         let has_had_quantum =
             run_time >= (running.wait.mul_f64(QUANTUM_SHARE)).max(running.discarded_time);
+        if self.is_withheld() != running.is_withheld() {
+            return running.is_withheld();
+        }
         if self.is_unread() {
             return false;
+        }
+        // The age of `running` is that at the start of its run.
+        if self.withholding == Withholding::Ended
+            && running.withholding == Withholding::Never
+            && running.is_long_prefill()
+            && self.age > running.age + run_time
+        {
+            return has_had_quantum;
         }
         if running.is_unread() && self.is_streamed {
             return has_had_quantum;
@@ -100,6 +127,9 @@ pub fn select_next(
     mut prompts: Vec<(usize, Progress)>,
     prefill_tokens_per_s: f64,
 ) -> Option<usize> {
+    if !prompts.iter().all(|(_, progress)| progress.is_withheld()) {
+        prompts.retain(|(_, progress)| !progress.is_withheld());
+    }
     let find_first = |prompts: &[(usize, Progress)], aging_rate| {
         let compute_rank =
             |progress: &Progress| progress.compute_rank(prefill_tokens_per_s, aging_rate);

@@ -134,3 +134,32 @@ fn text_without_a_whole_slice_is_reported_as_saved() {
         assert_eq!(list_statuses().await, [(3, false, false, false)]);
     });
 }
+
+#[test]
+fn prompt_whose_answer_is_withheld_yields_the_engine_until_its_wait_ends() {
+    run_simulation(async {
+        let mut mesh = TestMesh::start(3, Settings::default()).await;
+        mesh.publish_template("house", "Quiet hours start at ten.")
+            .await;
+        sleep_seconds(60).await;
+        (0..3).for_each(|index| mesh.network.kill_node(index));
+        mesh.start_node_again(1).await;
+        let (node, start_time) = (&mesh.nodes[1], Instant::now());
+        let measure_end_s = async |delay_s, name, topic, prefill_time_s: f64| {
+            sleep_seconds(delay_s).await;
+            let token_count = prefill_time_s * node.model_info().prefill_tokens_per_s;
+            let request = create_request(&create_text(topic, token_count as usize), 0);
+            answer_request(node, name, request).await.unwrap();
+            start_time.elapsed().as_secs()
+        };
+        let (withheld_end_s, second_end_s, _) = tokio::join!(
+            measure_end_s(0, Some("house"), "first", 50.0),
+            measure_end_s(2, None, "second", 20.0),
+            measure_end_s(30, None, "third", 100.0),
+        );
+        // In the order of arrival, the second would end after 70 s.
+        assert!(second_end_s < 28, "{second_end_s}");
+        // The wait ends after 60 s, and the third prompt would end after 130 s.
+        assert!(withheld_end_s < 115, "{withheld_end_s}");
+    });
+}
