@@ -9,7 +9,8 @@ work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 root=$work_directory/root
 
-debootstrap --variant=minbase --include=adduser,cloud-init,curl,dbus,ifupdown,jq,linux-image-cloud-amd64,systemd-sysv,udev \
+# debootstrap does not resolve the virtual packages of python3-cffi-backend.
+debootstrap --variant=minbase --include=adduser,cloud-init,curl,dbus,ifupdown,jq,linux-image-cloud-amd64,python3-cffi-backend,systemd-sysv,udev \
     bookworm "$root" >/dev/null
 mkdir -p "$root/var/lib/cloud/seed/nocloud"
 echo 'instance-id: test' >"$root/var/lib/cloud/seed/nocloud/meta-data"
