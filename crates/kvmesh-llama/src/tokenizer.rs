@@ -12,8 +12,8 @@ use crate::ffi::Weights;
 use crate::plain_text::{PlainTextEncoder, find_last_boundary, is_word_end};
 use crate::special_tokens::{SpecialTokens, quote_text, unescape_text};
 
-/// Per token of the context; prose has about 4. Tokenizing runs on the node's only thread, and
-/// 1 MB takes up to 4 s and 150 MB, so a text that is far too long is refused by its size.
+/// Per token of the context; prose has about 4. Tokenizing 1 MB takes up to 4 s and 150 MB, so a
+/// text that is far too long is refused by its size.
 const MAX_BYTES_PER_TOKEN: usize = 32;
 /// Tools are shortened if the prompt would leave less than this share of the context.
 const MIN_CONVERSATION_SHARE: f64 = 0.125;
@@ -107,18 +107,22 @@ impl LlamaTokenizer {
         parts
     }
 
-    /// The result has no preamble.
-    fn tokenize_escaped(&self, text: &str) -> Result<EncodedPrompt, PromptError> {
+    /// Fails if `byte_count` exceeds `margin_factor` times the limit.
+    fn check_size(&self, byte_count: usize, margin_factor: usize) -> Result<(), PromptError> {
         let context_tokens = self.context_tokens;
-        let (byte_count, max_bytes) = (
-            unescape_text(text).len(),
-            MAX_BYTES_PER_TOKEN * context_tokens,
-        );
-        if byte_count > max_bytes {
+        let max_bytes = MAX_BYTES_PER_TOKEN * context_tokens;
+        if byte_count > margin_factor * max_bytes {
             return Err(PromptError(format!(
                 "the prompt has {byte_count} bytes, but a context of {context_tokens} tokens allows at most {max_bytes}"
             )));
         }
+        Ok(())
+    }
+
+    /// The result has no preamble.
+    fn tokenize_escaped(&self, text: &str) -> Result<EncodedPrompt, PromptError> {
+        let context_tokens = self.context_tokens;
+        self.check_size(unescape_text(text).len(), 1)?;
         let replaced_text = self.text_encoder.replace_missing_controls(text);
         let parts = self.split_escaped(&replaced_text);
         let segment_lists: Vec<_> = (parts.iter())
@@ -163,6 +167,11 @@ impl Tokenizer for LlamaTokenizer {
             // The client has applied a template itself, so special tokens are recognized.
             Prompt::Raw(text) => self.tokenize_escaped(&quote_text(text)),
             Prompt::Chat { messages, tools } => {
+                // Rendering makes several copies of a text. The margin is for what a template trims.
+                self.check_size(
+                    messages.iter().map(|message| message.content.len()).sum(),
+                    2,
+                )?;
                 let mut preamble: Vec<_> = messages
                     .iter()
                     .take_while(|message| message.role == Role::System)
