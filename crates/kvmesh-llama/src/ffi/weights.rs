@@ -66,8 +66,8 @@ impl UnloadedWeights {
         let description = Weights::load_with_llama(path, None)?;
         let backend_layout = match rejection_reason {
             Some(reason) => Err(reason),
-            // SAFETY: the model is valid, and was loaded with `no_alloc`.
             None => {
+                // SAFETY: the model is valid, and was loaded with `no_alloc`.
                 match unsafe { ModelLayout::read(description.model, &list_model_files(path)) } {
                     Ok(layout) => Ok(layout),
                     Err(kvmesh_backend::LoadError::Unsupported(reason)) => Err(reason),
