@@ -18,6 +18,14 @@ struct Site {
 impl Site {
     /// The first zone has published "first" before the second was added.
     fn start(east_box_count: usize) -> Self {
+        let site = Self::start_unlinked(east_box_count);
+        let path = site.main_boxes[0].directory.path().join("east");
+        site.run_command(&["invite", "--close", path.to_str().unwrap(), "--yes"]);
+        site
+    }
+
+    /// Like [`Self::start`], but the second zone's invitation stays open.
+    fn start_unlinked(east_box_count: usize) -> Self {
         let main_boxes = start_boxes(3);
         let mut site = Self {
             key_option: main_boxes[0].write_operator_key(),
@@ -38,7 +46,6 @@ impl Site {
         for test_box in &site.east_boxes {
             test_box.wait_for_members(east_box_count);
         }
-        site.run_command(&["invite", "--close", path, "--yes"]);
         site
     }
 
