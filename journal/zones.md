@@ -18,7 +18,7 @@ Unless a row has a measurement, its options were compared on paper.
 | Where the directory is | Only on gateways; in every box's log | In the log, so that it is confirmed and restored like a template, and a replaced gateway gets it from its own zone. This is the one cost that grows with the zones: see below |
 | The exchange between gateways | The log's sync machine; a separate push | A push of about 200 lines. The machine compares whole logs and pulls, so a blank gateway would have to be trusted before it has the directory that says whom to trust. With a push, only the sender decides. The selection of missing entries is shared with the operator's replica |
 | How a command reaches a zone | HTTP to each gateway; forwarding through the mesh | Forwarding. HTTP needs a password per gateway. Every existing request works unchanged through `Forward`, so each zone gets the same checks against old cards, and only gateways need routes to other zones |
-| A zone that is being installed | Every command waits for it; none does | Neither. With the first, creating a second zone before the first has boxes fails. With the second, a zone that loses its cable would call a replaced text current. So a zone is *linked* by the first command that reaches it, and is not current before |
+| A zone that is being installed | Every command waits for it; none does | Neither. With the first, creating a second zone before the first has boxes fails. With the second, a zone that loses its cable would call a replaced text current. So a zone is *linked* by the first command that reaches it, and is not current before. [Replaced](site-confirmation.md) after 0.8.0 |
 | Origins in other zones | Listed in each edit; the gateways | The gateways. A zone that is added later needs origins for existing templates. In the edit's own zone they are not added, so nothing new is trusted there |
 | The building view | One box polls 5,000; a gateway polls each zone | The gateways, in parallel. Each gets a grant of its own, because every polled box learns the grant that it is shown |
 

@@ -74,7 +74,7 @@ pub struct Zone {
     pub invitations: Vec<PublicKey>,
     /// Revoked boxes that the other fields could admit.
     pub excluded_ids: Vec<NodeId>,
-    /// Whether a command has reached the zone. Every later change needs its confirmation.
+    /// Whether the zone's quorum has every confirmed change of the site. Its boxes are current only then.
     pub is_linked: bool,
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use kvmesh_core::digest::Digest;
@@ -17,45 +18,44 @@ pub const MAX_GATEWAY_COUNT: usize = 4;
 pub const MAX_ZONE_NAME_BYTES: usize = 32;
 /// Of a zone's invitations and of its excluded boxes. The oldest are dropped.
 const MAX_ID_COUNT: usize = 64;
+const DIRECTORY_KEYS: RangeInclusive<Key> = Key::Zone(ZoneId::FIRST)..=Key::Zone(ZoneId(u32::MAX));
 
 impl Zone {
-    /// Merges concurrent entries, so that none undoes an exclusion or the link of another.
+    /// Returns the first zone, without gateways.
+    pub fn create_first() -> Self {
+        Self {
+            name: ZoneId::FIRST_NAME.to_owned(),
+            is_linked: true,
+            ..Self::default()
+        }
+    }
+
+    /// Merges concurrent entries, so that none undoes a removal, an exclusion, a link or a move.
     pub fn from_register(register: &Register, id: ZoneId) -> Option<Self> {
-        let heads = register.list_heads(&Key::Zone(id)).iter();
-        let mut zones = heads.filter_map(|entry| match &entry.body().value {
-            Value::Zone(zone) => Some(&**zone),
-            _ => None,
-        });
-        let mut merged = zones.next()?.clone();
-        for zone in zones {
-            merged.is_linked |= zone.is_linked;
-            if merged.gateways.is_empty() {
-                merged.gateways.clone_from(&zone.gateways);
-            }
-            for invitation in &zone.invitations {
-                merged.add_invitation(*invitation);
-            }
-            for id in &zone.excluded_ids {
-                push_id(&mut merged.excluded_ids, *id);
-            }
+        let heads = register.list_heads(&Key::Zone(id));
+        match heads {
+            [head] => get_listing(head).cloned(),
+            _ if heads.iter().any(|head| get_listing(head).is_none()) => None,
+            _ => merge_listings(register, heads),
         }
-        for gateway in &mut merged.gateways {
-            gateway.id.take_if(|id| merged.excluded_ids.contains(id));
-        }
-        Some(merged)
     }
 
     /// Returns the gateways and exclusions that the removed zone `id` had last. It has missed changes,
     /// so it is not linked, and its invitations may have been closed since.
     pub fn from_removed(register: &Register, id: ZoneId) -> Option<Self> {
         let entries = register.list_entries(&Key::Zone(id)).iter();
-        let listings = entries.filter(|entry| entry.body().value != Value::Removed);
-        let last_listing = listings.max_by_key(|entry| entry.body().version)?;
+        let listings = entries.filter(|entry| get_listing(entry).is_some());
+        let listings: Register = listings.cloned().collect();
         Some(Self {
             is_linked: false,
             invitations: Vec::new(),
-            ..Self::from_register(&Register::from_iter([last_listing.clone()]), id)?
+            ..Self::from_register(&listings, id)?
         })
+    }
+
+    /// Whether changes wait for the zone. Its boxes can run before any command has reached them.
+    pub fn may_have_boxes(&self) -> bool {
+        self.is_linked || !self.gateways.is_empty()
     }
 
     pub fn iter_gateway_ids(&self) -> impl Iterator<Item = NodeId> {
@@ -136,6 +136,73 @@ impl Zone {
     }
 }
 
+/// Returns `None` for a removal.
+fn get_listing(entry: &Entry) -> Option<&Zone> {
+    match &entry.body().value {
+        Value::Zone(zone) => Some(zone),
+        _ => None,
+    }
+}
+
+/// Returns the IDs of the entries that `entry` succeeds, directly or not.
+fn collect_ancestors(register: &Register, entry: &Entry) -> BTreeSet<EntryId> {
+    let (mut ids, mut pending_ids) = (BTreeSet::new(), entry.body().supersedes.clone());
+    while let Some(id) = pending_ids.pop() {
+        if let Some(ancestor) = register.get(&id).filter(|_| ids.insert(id)) {
+            pending_ids.extend(&ancestor.body().supersedes);
+        }
+    }
+    ids
+}
+
+/// A three-way merge of the concurrent `heads`, because entries of the directory have no time.
+fn merge_listings(register: &Register, heads: &[Arc<Entry>]) -> Option<Zone> {
+    let entries = register.list_entries(&heads.first()?.body().key);
+    let ancestors = Vec::from_iter(heads.iter().map(|head| collect_ancestors(register, head)));
+    let common_listings = (entries.iter())
+        .filter(|entry| ancestors.iter().all(|ids| ids.contains(&entry.id())))
+        .filter_map(|entry| Some(((entry.body().version, entry.id()), get_listing(entry)?)));
+    let base = common_listings.max_by_key(|(rank, _)| *rank);
+    let base_gateways = base.map_or(&[][..], |(_, zone)| &zone.gateways);
+    let zones = Vec::from_iter(heads.iter().filter_map(|head| get_listing(head)));
+    let mut merged = Zone {
+        name: zones.first()?.name.clone(),
+        ..Zone::default()
+    };
+    for (zone, ancestor_ids) in std::iter::zip(&zones, &ancestors) {
+        // A link from before a removal does not cover the changes since.
+        let mut removals = entries.iter().filter(|entry| get_listing(entry).is_none());
+        merged.is_linked |=
+            zone.is_linked && removals.all(|removal| ancestor_ids.contains(&removal.id()));
+        for invitation in &zone.invitations {
+            merged.add_invitation(*invitation);
+        }
+        for id in &zone.excluded_ids {
+            push_id(&mut merged.excluded_ids, *id);
+        }
+    }
+    let mut gateways = Vec::from_iter(zones.iter().flat_map(|zone| zone.gateways.clone()));
+    for gateway in &mut gateways {
+        gateway.id.take_if(|id| merged.excluded_ids.contains(id));
+    }
+    let is_dropped = |address: &SocketAddr| {
+        let has_address =
+            |list: &[GatewayListing]| list.iter().any(|other| other.address == *address);
+        has_address(base_gateways) && !zones.iter().all(|zone| has_address(&zone.gateways))
+    };
+    let mut addresses = Vec::from_iter(gateways.iter().map(|gateway| gateway.address));
+    // Two entries that each drop the other's gateways must not disconnect the zone.
+    if !addresses.iter().all(is_dropped) {
+        addresses.retain(|address| !is_dropped(address));
+    }
+    // At each address, a newly identified box is preferred.
+    gateways.sort_by_key(|gateway| (gateway.id.is_none(), base_gateways.contains(gateway)));
+    merged.gateways = gateways;
+    merged.set_addresses(&addresses);
+    merged.gateways.truncate(MAX_GATEWAY_COUNT);
+    Some(merged)
+}
+
 fn push_id(ids: &mut Vec<PublicKey>, id: PublicKey) {
     if !ids.contains(&id) {
         ids.push(id);
@@ -156,8 +223,7 @@ pub fn validate_zone_name(name: &str) -> Result<(), String> {
 
 /// Returns the zones that are not removed, in name order. Empty for a site that never had a second.
 pub fn list_zones(register: &Register) -> Vec<(ZoneId, Zone)> {
-    let keys = register.iter_keys(Key::Zone(ZoneId::FIRST)..=Key::Zone(ZoneId(u32::MAX)));
-    let mut zones: Vec<_> = keys
+    let mut zones: Vec<_> = (register.iter_keys(DIRECTORY_KEYS))
         .filter_map(|key| match *key {
             Key::Zone(id) => Some((id, Zone::from_register(register, id)?)),
             _ => None,
@@ -165,6 +231,11 @@ pub fn list_zones(register: &Register) -> Vec<(ZoneId, Zone)> {
         .collect();
     zones.sort_by(|(_, left), (_, right)| left.name.cmp(&right.name));
     zones
+}
+
+/// Includes the superseded ones, which the merge of concurrent entries needs.
+pub fn iter_directory_entries(register: &Register) -> impl Iterator<Item = &Arc<Entry>> {
+    (register.iter_keys(DIRECTORY_KEYS)).flat_map(|key| register.list_entries(key))
 }
 
 /// Whether every confirmed change of the site has been confirmed in `zone` too.
@@ -284,6 +355,71 @@ mod tests {
             let merged = Zone::from_register(&register, id).unwrap();
             assert!(!merged.admits_box(&gateway_id, &invitation));
             assert!(merged.admits_box(&PublicKey([8; 32]), &invitation));
+        }
+    }
+
+    fn create_zone(ports: &[u16]) -> Zone {
+        let mut zone = Zone {
+            name: "east".into(),
+            is_linked: true,
+            ..Zone::default()
+        };
+        let addresses = ports
+            .iter()
+            .map(|port| SocketAddr::new(ADDRESS.ip(), *port));
+        zone.set_addresses(&Vec::from_iter(addresses));
+        zone
+    }
+
+    /// Merges two branches of entries after `base`. Each `seed` ranks their heads differently.
+    fn merge_branches(seed: u8, base: &Zone, branches: [&[Option<Zone>]; 2]) -> Option<Zone> {
+        let (key_pair, id) = (KeyPair::from_seed([seed; 32]), ZoneId::from_name("east"));
+        let entries = branches.into_iter().flat_map(|branch| {
+            let mut register = Register::default();
+            for zone in [&[Some(base.clone())], branch].concat() {
+                register.extend(sign_zone(&key_pair, &register, id, zone));
+            }
+            Vec::from_iter(register.iter().cloned())
+        });
+        Zone::from_register(&entries.collect(), id)
+    }
+
+    /// Bug L510.
+    #[test]
+    fn concurrent_entry_does_not_undo_a_removal_or_link_the_restored_zone() {
+        let (base, concurrent) = (create_zone(&[1, 2]), [Some(create_zone(&[1]))]);
+        let restored = Zone {
+            is_linked: false,
+            ..base.clone()
+        };
+        for seed in 0..8 {
+            assert_eq!(merge_branches(seed, &base, [&[None], &concurrent]), None);
+            let merged =
+                merge_branches(seed, &base, [&[None, Some(restored.clone())], &concurrent]);
+            assert!(!merged.unwrap().is_linked);
+            let relinked = [None, Some(restored.clone()), Some(base.clone())];
+            let merged = merge_branches(seed, &base, [&relinked, &concurrent]);
+            assert!(merged.unwrap().is_linked);
+        }
+    }
+
+    /// Bug L510.
+    #[test]
+    fn concurrent_entry_does_not_undo_a_change_of_gateways() {
+        for seed in 0..8 {
+            let mut base = create_zone(&[1, 2]);
+            base.gateways[0].id = Some(PublicKey([1; 32]));
+            let (mut inviting, mut replacing) = (base.clone(), base.clone());
+            inviting.add_invitation(PublicKey([seed; 32]));
+            replacing.gateways[0].id = Some(PublicKey([2; 32]));
+            for changed in [create_zone(&[3]), replacing] {
+                let branches = [&[Some(changed.clone())][..], &[Some(inviting.clone())]];
+                let merged = merge_branches(seed, &base, branches).unwrap();
+                assert_eq!(merged.gateways, changed.gateways);
+            }
+            let branches = [&[Some(create_zone(&[1]))][..], &[Some(create_zone(&[2]))]];
+            let merged = merge_branches(seed, &base, branches).unwrap();
+            assert_eq!(merged.gateways.len(), 2);
         }
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::zones::SiteInventory;
-use kvmesh_log::{Change, Entry, Key, Register, ZoneId};
+use kvmesh_log::{Change, Entry, Key, Register, Value, ZoneId};
 use kvmesh_platform::Platform;
 use kvmesh_platform::timing::add_jitter;
 use rand::rngs::StdRng;
@@ -151,15 +151,19 @@ impl Gateway {
             if size_bytes >= BATCH_BYTES {
                 break;
             }
-            if let Some(blob) = blob.filter(|blob| !added_blobs.contains(blob)) {
-                if let Ok(Some(bytes)) = log.read_blob_for_sync(&blob).await {
-                    size_bytes += bytes.len();
-                    change.blobs.push(bytes);
-                    added_blobs.insert(blob);
-                    inventory.missing_blobs.remove(&blob);
-                } else if inventory.ids.contains(&entry.id()) || self.requires_blob(&entry) {
-                    continue;
-                }
+            if let Some(blob) = blob.filter(|blob| !added_blobs.contains(blob))
+                && let Ok(Some(bytes)) = log.read_blob_for_sync(&blob).await
+            {
+                size_bytes += bytes.len();
+                change.blobs.push(bytes);
+                added_blobs.insert(blob);
+                inventory.missing_blobs.remove(&blob);
+            }
+            let lacks_blob = (entry.blob()).is_some_and(|blob| !added_blobs.contains(&blob));
+            if lacks_blob
+                && (inventory.ids.contains(&entry.id()) || self.requires_blob(&entry, inventory))
+            {
+                continue;
             }
             size_bytes += entry.encoded().len();
             inventory.ids.insert(entry.id());
@@ -168,12 +172,28 @@ impl Gateway {
         (!change.entries.is_empty()).then(|| (&change).into())
     }
 
-    /// Without its text, the entry in effect would only make the template unavailable. Any other
-    /// passes, because a power cut may have lost its text everywhere.
-    fn requires_blob(&self, entry: &Arc<Entry>) -> bool {
-        let is_effective =
-            |register: &Register| register.get_effective(&entry.body().key) == Some(entry);
-        entry.is_imported() || self.mesh.log().read(is_effective)
+    /// Without its text, an entry that would be in effect beside those of `inventory` would only make
+    /// the template unavailable. Any other passes, because a power cut may have lost its text everywhere.
+    fn requires_blob(&self, entry: &Arc<Entry>, inventory: &SiteInventory) -> bool {
+        let would_be_effective = |register: &Register| {
+            let history = register.list_history(&entry.body().key).into_iter();
+            let mut newer_entries = history.take_while(|other| *other != entry);
+            !newer_entries.any(|other| inventory.ids.contains(&other.id()))
+        };
+        entry.is_imported() || self.mesh.log().read(would_be_effective)
+    }
+
+    /// Returns the removal of the zone of `peer`, so that its boxes stop reporting their templates
+    /// as current. No gateway contacts that zone, and a removal has no text.
+    pub(super) fn collect_removal(&self, peer: &NodeId) -> Option<EncodedChange> {
+        let key = Key::Zone(self.state.boundary.get_peer(peer)?.zone);
+        let mut entries = (self.mesh.log()).read(|register| register.list_heads(&key).to_vec());
+        entries.retain(|entry| entry.body().value == Value::Removed);
+        let change = Change {
+            entries,
+            ..Change::default()
+        };
+        (!change.entries.is_empty()).then(|| (&change).into())
     }
 
     pub(super) async fn store_change(&self, change: EncodedChange) -> Result<(), ChangeError> {

@@ -8,8 +8,9 @@ use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use kvmesh_core::codec::decode;
 use kvmesh_core::identity::NodeId;
-use kvmesh_log::ZoneId;
+use kvmesh_log::{Key, ZoneId};
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use super::Gateway;
 use super::messages::Message;
@@ -17,6 +18,8 @@ use crate::operator::{ChangeError, Request, Response, Route};
 
 const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(3);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
+/// Of the transfer of two directory entries to a relay.
+const DIRECTORY_TIMEOUT: Duration = Duration::from_secs(1);
 const PING_COUNT: usize = 3;
 
 impl Gateway {
@@ -103,8 +106,18 @@ impl Gateway {
         let relay_ids = local_zone.iter_gateway_ids().filter(|id| {
             *id != self.mesh.local_id() && !excluded_ids.contains(id) && !self.mesh.is_revoked(id)
         });
-        let mut calls =
-            FuturesUnordered::from_iter(relay_ids.map(|id| self.try_call_peer(id, message)));
+        let log = self.mesh.log();
+        let entry_ids: &Vec<_> = &log.read(|register| {
+            let keys = [log.zone(), zone].map(Key::Zone).into_iter();
+            let heads = keys.flat_map(|key| register.list_heads(&key));
+            heads.map(|head| head.id()).collect()
+        });
+        let call_relay = |id| async move {
+            // A command may just have listed the relay or the zone.
+            _ = timeout(DIRECTORY_TIMEOUT, log.store_on(id, entry_ids)).await;
+            self.try_call_peer(id, message).await
+        };
+        let mut calls = FuturesUnordered::from_iter(relay_ids.map(call_relay));
         while let Some(response) = calls.next().await {
             match response {
                 Ok(Ok(Response::Route(route))) => return Ok(route),

@@ -66,7 +66,7 @@ impl Gateway {
             Message::Store(change) => encode(&self.store_change(change).await),
             Message::Fetch(mut inventory) => encode(&match self.authorize_gateway(&peer).await {
                 Ok(()) => Ok(self.collect_batch(&mut inventory).await),
-                Err(error) => Err(error),
+                Err(error) => self.collect_removal(&peer).map(Some).ok_or(error),
             }),
             Message::Command(request) => encode(&self.answer_command(peer, request).await),
         }

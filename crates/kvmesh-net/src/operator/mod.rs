@@ -5,6 +5,7 @@ mod protocol;
 mod reconfiguration;
 mod requests;
 mod roster;
+mod site;
 mod zones;
 
 use std::collections::BTreeMap;
@@ -30,10 +31,11 @@ pub use requests::{
     Snapshot, fetch_blob, fetch_context_sizes, fetch_snapshot, probe_boxes, read_quorum,
     restore_change,
 };
-pub use zones::{
-    MAX_CONCURRENT_ZONE_COUNT, NewZone, ZoneFailure, ZoneTarget, check_zone_failures, find_route,
-    identify_gateways, list_other_zones,
+pub use site::{
+    DirectSession, MAX_CONCURRENT_ZONE_COUNT, SiteReport, ZoneFailure, ZoneSession,
+    confirm_in_site, read_site,
 };
+pub use zones::{NewZone, ZoneTarget, find_route, identify_gateways, list_other_zones};
 
 /// The operator's key. It dereferences to the signer of invitations and revocations.
 #[derive(Clone)]
@@ -141,7 +143,7 @@ impl Operator {
         name: &str,
         edit: TemplateEdit,
     ) -> Result<(), ChangeError> {
-        let snapshot = self.read_snapshot(target).await?;
+        let snapshot = self.read_site_snapshot(target).await?;
         let last_edit = self.unconfirmed_edits.lock().remove(name);
         let change = match last_edit {
             Some((last_edit, change)) if last_edit == edit => change,
@@ -161,7 +163,7 @@ impl Operator {
         name: &str,
         text: Option<&str>,
     ) -> Result<(), ChangeError> {
-        let register = self.read_snapshot(target).await?.register;
+        let register = self.read_site_snapshot(target).await?.register;
         let count = self.edit_count.fetch_add(1, Ordering::Relaxed) + 1;
         let nonce = u128::from(count).to_le_bytes();
         let edit = sign_profile(self.key_pair(), &register, name, text, 1000 * count, nonce);
@@ -176,7 +178,7 @@ impl Operator {
         kind: RolloutKind,
         rollout: Rollout,
     ) -> Result<(), ChangeError> {
-        let register = self.read_snapshot(target).await?.register;
+        let register = self.read_site_snapshot(target).await?.register;
         let count = self.edit_count.fetch_add(1, Ordering::Relaxed) + 1;
         let entry = sign_rollout(self.key_pair(), &register, kind, rollout, 1000 * count);
         let change = entry.map_err(ChangeError::create_refusal)?.into();

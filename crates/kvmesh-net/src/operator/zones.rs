@@ -1,9 +1,7 @@
 //! Reaches the other zones of a site, and keeps the directory of their gateways up to date.
 
-use std::fmt;
 use std::net::SocketAddr;
 
-use futures::stream::{self, StreamExt};
 use kvmesh_core::codec::encode;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_log::zones::{MAX_GATEWAY_COUNT, MAX_ZONE_COUNT, Zone, list_zones, sign_zone};
@@ -12,9 +10,6 @@ use kvmesh_log::{Change, Register, ZoneId};
 use super::Operator;
 use super::protocol::{ChangeError, ChangeTarget, Request, Response, Route};
 use super::requests::{Snapshot, create_type_error, fetch_snapshot};
-
-/// The zones that a command works on at once. Each takes one stream of a gateway's connection.
-pub const MAX_CONCURRENT_ZONE_COUNT: usize = 16;
 
 /// A gateway of another zone, through the box `target`.
 pub struct ZoneTarget<'a, T> {
@@ -69,37 +64,10 @@ pub struct NewZone {
     pub invitation: PublicKey,
 }
 
-/// A zone that has not confirmed a change.
-#[derive(Debug)]
-pub struct ZoneFailure {
-    pub zone: Zone,
-    pub cause: String,
-}
-
-impl fmt::Display for ZoneFailure {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}: {}", self.zone.name, self.cause)
-    }
-}
-
-/// Fails if one of the zones is linked. The boxes of any other do not claim to be current.
-pub fn check_zone_failures(failures: &[ZoneFailure]) -> Result<(), ChangeError> {
-    let failures = failures.iter().filter(|failure| failure.zone.is_linked);
-    match failures
-        .map(|failure| format!("\n  {failure}"))
-        .collect::<String>()
-    {
-        lines if lines.is_empty() => Ok(()),
-        lines => Err(ChangeError::Unconfirmed(format!(
-            "these zones have not confirmed it, and get it once a gateway reaches them; repeat the command then:{lines}"
-        ))),
-    }
-}
-
 /// Returns the zones beside `local_zone` that may have boxes.
 pub fn list_other_zones(register: &Register, local_zone: ZoneId) -> Vec<(ZoneId, Zone)> {
     let mut zones = list_zones(register);
-    zones.retain(|(id, zone)| *id != local_zone && (zone.is_linked || !zone.gateways.is_empty()));
+    zones.retain(|(id, zone)| *id != local_zone && zone.may_have_boxes());
     zones
 }
 
@@ -147,16 +115,18 @@ impl Operator {
         Ok(change)
     }
 
-    /// Returns the entries with which the directory has `zone`: the present ones, if they do.
+    /// Returns the entries with which the directory has `zone`: the present one, if it does.
     pub fn sign_zone_change(
         &self,
         register: &Register,
         id: ZoneId,
         zone: Option<Zone>,
     ) -> Result<Change, ChangeError> {
-        if Zone::from_register(register, id) == zone {
+        let heads = register.list_heads(&kvmesh_log::Key::Zone(id));
+        // Release 0.8.0 merges concurrent entries differently.
+        if heads.len() <= 1 && Zone::from_register(register, id) == zone {
             return Ok(Change {
-                entries: register.list_heads(&kvmesh_log::Key::Zone(id)).to_vec(),
+                entries: heads.to_vec(),
                 ..Change::default()
             });
         }
@@ -182,7 +152,6 @@ impl Operator {
     }
 
     /// Returns the change that lists the present gateways of the zone of `target`, if one is needed.
-    /// It links the zone, so call it once that has a quorum with the site's log.
     pub async fn plan_gateway_update(
         &self,
         target: &impl ChangeTarget,
@@ -196,7 +165,6 @@ impl Operator {
             let gateway = (zone.gateways.iter_mut()).find(|gateway| gateway.address == address);
             if let Some(gateway) = gateway.filter(|_| !previous.excluded_ids.contains(&id)) {
                 gateway.id = Some(id);
-                zone.is_linked = true;
             }
         }
         let revoked_ids = view.get_revoked_boxes();
@@ -212,70 +180,13 @@ impl Operator {
             .transpose()
     }
 
-    /// Confirms the site-wide `change` in every zone, first in that of `target`, and updates their
-    /// quorums and gateways.
-    pub async fn submit_site_change(
-        &self,
-        target: &impl ChangeTarget,
-        change: &Change,
-    ) -> Result<(), ChangeError> {
-        self.submit_change(target, change, None).await?;
-        let snapshot = fetch_snapshot(target).await?;
-        if list_zones(&snapshot.register).is_empty() {
-            return Ok(());
-        }
-        let mut change = change.select_site_wide_part();
-        if let Some(update) = self.plan_gateway_update(target).await? {
-            self.submit_change(target, &update, None).await?;
-            change.entries.extend(update.entries);
-        }
-        let (updates, failures) = self.submit_to_other_zones(target, &change).await?;
-        if !updates.entries.is_empty() {
-            self.submit_change(target, &updates, None).await?;
-            self.submit_to_other_zones(target, &updates).await?;
-        }
-        check_zone_failures(&failures)
-    }
-
-    /// Also returns the updates of the zones' gateways, which are not submitted yet.
-    async fn submit_to_other_zones(
-        &self,
-        target: &impl ChangeTarget,
-        change: &Change,
-    ) -> Result<(Change, Vec<ZoneFailure>), ChangeError> {
-        let snapshot = fetch_snapshot(target).await?;
-        let submit_to_zone = |(id, zone): (ZoneId, Zone)| async move {
-            let submit = async {
-                let route = find_route(target, id, &[]).await?;
-                let gateway = ZoneTarget { target, route };
-                self.submit_change(&gateway, change, None).await?;
-                self.plan_gateway_update(&gateway).await
-            };
-            submit.await.map_err(|error| ZoneFailure {
-                zone,
-                cause: error.to_string(),
-            })
-        };
-        let zones = list_other_zones(&snapshot.register, snapshot.zone);
-        let submissions: Vec<_> = zones.into_iter().map(submit_to_zone).collect();
-        let results = stream::iter(submissions).buffered(MAX_CONCURRENT_ZONE_COUNT);
-        let (mut updates, mut failures) = (Change::default(), Vec::new());
-        for result in results.collect::<Vec<_>>().await {
-            match result {
-                Ok(update) => updates.entries.extend(update.unwrap_or_default().entries),
-                Err(failure) => failures.push(failure),
-            }
-        }
-        Ok((updates, failures))
-    }
-
     /// Adds `zones` without prompts or a replica.
     pub async fn add_zones(
         &self,
         target: &impl ChangeTarget,
         zones: &[NewZone],
     ) -> Result<(), ChangeError> {
-        let snapshot = self.read_snapshot(target).await?;
+        let snapshot = self.read_site_snapshot(target).await?;
         let (mut register, mut change) = (snapshot.register.clone(), Change::default());
         for new_zone in zones {
             let creation =
@@ -301,11 +212,7 @@ fn create_first_zone(snapshot: &Snapshot) -> Zone {
     let mut addresses = Vec::from_iter(own_member.map(|member| member.address));
     addresses.extend(&snapshot.join_addresses);
     addresses.retain(|address| !address.ip().is_unspecified());
-    let mut zone = Zone {
-        name: ZoneId::FIRST_NAME.to_owned(),
-        is_linked: true,
-        ..Zone::default()
-    };
+    let mut zone = Zone::create_first();
     zone.set_addresses(&addresses);
     zone.gateways.truncate(MAX_GATEWAY_COUNT);
     zone.assign_members(&members);

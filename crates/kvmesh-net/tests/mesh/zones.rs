@@ -3,10 +3,13 @@
 use std::ops::Range;
 
 use kvmesh_core::digest::Fingerprint;
+use kvmesh_log::templates::TemplateEdit;
 use kvmesh_log::zones::Zone;
 use kvmesh_log::{Change, Key, ZoneId};
 use kvmesh_net::mesh::{ChangeError, Credentials, Invitation, Mesh, MeshConfig};
-use kvmesh_net::operator::{NewZone, Route, ZoneTarget, fetch_snapshot, find_route};
+use kvmesh_net::operator::{
+    DirectSession, NewZone, Route, ZoneTarget, confirm_in_site, fetch_snapshot, find_route,
+};
 use kvmesh_sim::{LinkConfig, LinkFault, get_node_address};
 
 use crate::cluster::{
@@ -238,5 +241,122 @@ fn box_with_the_join_address_of_another_zone_is_not_admitted() {
         assert_eq!(mesh.get_members().len(), 1);
         assert!(mesh.log().read(|register| register.is_empty()));
         assert_eq!(cluster.meshes[0].get_members().len(), ZONE_SIZE);
+    });
+}
+
+#[track_caller]
+fn assert_unconfirmed(result: Result<(), ChangeError>, zone_name: &str) {
+    let line = format!("\n  {zone_name}: ");
+    assert!(
+        matches!(&result, Err(ChangeError::Unconfirmed(cause)) if cause.contains(&line)),
+        "{result:?}"
+    );
+}
+
+/// Bugs W554, W549 and L511.
+#[test]
+fn new_zone_without_its_cable_delays_edits_and_neither_links_itself_nor_edits() {
+    run_with_seeds(async |seed| {
+        let cluster = start_unlinked_site(seed).await;
+        wait_for_text(&cluster, EAST, "first").await;
+        (cluster.network).apply_fault(&LinkFault::Partition(EAST.collect()));
+        assert_unconfirmed(cluster.publish_template(OFFICE, "second").await, "east");
+
+        let mesh = &cluster.meshes[6];
+        let session = DirectSession::new(&cluster.operator, mesh);
+        let report = confirm_in_site(&session, Change::default()).await.unwrap();
+        assert_eq!(report.link_failures.len(), 1);
+        assert!(!get_east_zone(mesh).is_linked);
+        let result = cluster.publish_template(6, "third").await;
+        assert!(
+            matches!(result, Err(ChangeError::NoQuorum(_))),
+            "{result:?}"
+        );
+        assert!(has_template_text(mesh, "first"));
+
+        cluster.network.apply_fault(&LinkFault::Heal);
+        let report = confirm_in_site(&session, Change::default()).await.unwrap();
+        assert!(get_east_zone(mesh).is_linked, "{report:?}");
+        let holders = EAST.filter(|index| has_template_text(&cluster.meshes[*index], "second"));
+        assert!(holders.count() >= 3);
+    });
+}
+
+/// Bug W553.
+#[test]
+fn zone_without_the_directory_confirms_no_edit_alone() {
+    run_with_seeds(async |seed| {
+        let cluster = start_unlinked_site(seed).await;
+        let invitation = (cluster.operator).create_zone_invitation([9; 32], ZoneId(9));
+        let mesh = start_mesh(&cluster, BOX_COUNT, &invitation, BOX_COUNT - 1).await;
+        sleep_seconds(120).await;
+        let (snapshot, edit) = (fetch_snapshot(&mesh).await, TemplateEdit::Remove);
+        let change = (cluster.operator).sign_edit(&snapshot.unwrap(), "house", edit);
+        let (change, session) = (
+            change.unwrap(),
+            DirectSession::new(&cluster.operator, &mesh),
+        );
+        let report = confirm_in_site(&session, change.clone()).await.unwrap();
+        assert_unconfirmed(report.check_confirmation(&change), "main");
+    });
+}
+
+/// Bug W552.
+#[test]
+fn edit_waits_for_a_zone_that_only_other_zones_list() {
+    run_with_seeds(async |seed| {
+        let cluster = start_site(seed).await;
+        (cluster.network).apply_fault(&LinkFault::Partition(EAST.collect()));
+        let zones = [NewZone {
+            name: "north".into(),
+            addresses: vec![get_node_address(BOX_COUNT)],
+            invitation: cluster.get_id(0),
+        }];
+        let result = cluster.operator.add_zones(&cluster.meshes[0], &zones).await;
+        assert_unconfirmed(result, "east");
+        cluster.network.apply_fault(&LinkFault::Heal);
+        assert_unconfirmed(cluster.publish_template(4, "third").await, "north");
+    });
+}
+
+/// Bug W550.
+#[test]
+fn zone_that_is_removed_without_its_cable_learns_of_that_and_of_nothing_else() {
+    run_with_seeds(async |seed| {
+        let cluster = start_site(seed).await;
+        (cluster.network).apply_fault(&LinkFault::Partition(EAST.collect()));
+        let (operator, office) = (&cluster.operator, &cluster.meshes[OFFICE]);
+        let register = fetch_snapshot(office).await.unwrap().register;
+        let removal = operator.sign_zone_change(&register, get_zone_id(EAST.start), None);
+        (operator.submit_site_change(office, &removal.unwrap()).await).unwrap();
+        cluster.publish_template(OFFICE, "third").await.unwrap();
+        cluster.network.apply_fault(&LinkFault::Heal);
+        (cluster.wait_until(EAST, 60, |mesh| !mesh.currency().is_current())).await;
+        wait_for_text(&cluster, EAST, "second").await;
+    });
+}
+
+/// Bug P820.
+#[test]
+fn superseded_entry_does_not_cross_before_its_text() {
+    run_with_seeds(async |seed| {
+        let cluster = start_site(seed).await;
+        let gateway = &cluster.meshes[0];
+        let name = gateway.get_published_templates()[0].name.clone();
+        let mut snapshot = fetch_snapshot(gateway).await.unwrap();
+        let mut entries = Vec::new();
+        for text in ["third", "fourth"] {
+            let edit = TemplateEdit::Publish(text.into());
+            let change = cluster.operator.sign_edit(&snapshot, &name, edit).unwrap();
+            snapshot.register.extend(change.entries.clone());
+            entries.extend(change.entries);
+        }
+        gateway.log().append(&entries, &[]).await.unwrap();
+        sleep_seconds(60).await;
+        let mut text_entries = entries.iter().filter(|entry| entry.blob().is_some());
+        let east_log = cluster.meshes[4].log();
+        assert!(
+            !east_log.read(|register| text_entries.any(|entry| register.contains(&entry.id())))
+        );
     });
 }

@@ -95,11 +95,15 @@ impl OperatorSession {
     /// Fails if the box belongs to another operator, or would confirm changes with too few others.
     /// With `reads_quorum`, also fails unless it has every confirmed change.
     pub fn open(options: &ChangeOptions, reads_quorum: bool) -> anyhow::Result<Self> {
-        Self::open_in_zone(options, reads_quorum, None, &[])
+        let mut session = Self::open_in_zone(options, reads_quorum, None, &[])?;
+        if reads_quorum {
+            session.read_site()?;
+        }
+        Ok(session)
     }
 
-    /// Like [`Self::open`]. If the box is not in `zone`, a gateway of it that is not among
-    /// `excluded_ids` takes its role.
+    /// Like [`Self::open`], for a change of one zone. If the box is not in `zone`, a gateway of it
+    /// that is not among `excluded_ids` takes its role.
     pub fn open_in_zone(
         options: &ChangeOptions,
         reads_quorum: bool,

@@ -12,6 +12,9 @@ use super::requests::fetch_snapshot;
 use crate::client::{Client, ClientOptions};
 use crate::terminal::format_table;
 
+/// Of the box's own zone, if that is removed or has yet to get the directory.
+const UNLISTED_NAME: &str = "(unlisted)";
+
 #[derive(Args)]
 pub struct ZoneOption {
     /// A zone that `kvmesh zone list` lists
@@ -40,14 +43,12 @@ impl Site {
     pub fn fetch(client_options: &ClientOptions) -> anyhow::Result<Self> {
         let snapshot = fetch_snapshot(&client_options.connect()?)?;
         let mut zones = list_zones(&snapshot.register);
+        if zones.iter().all(|(id, _)| *id != ZoneId::FIRST) {
+            zones.push((ZoneId::FIRST, Zone::create_first()));
+        }
         if zones.iter().all(|(id, _)| *id != snapshot.zone) {
-            let name = match snapshot.zone {
-                ZoneId::FIRST => ZoneId::FIRST_NAME,
-                _ => "(unlisted)",
-            };
             let zone = Zone {
-                name: name.to_owned(),
-                is_linked: snapshot.zone == ZoneId::FIRST,
+                name: UNLISTED_NAME.to_owned(),
                 ..Zone::default()
             };
             zones.push((snapshot.zone, zone));
@@ -70,8 +71,11 @@ impl Site {
     }
 
     pub fn find_zone(&self, name: &str) -> anyhow::Result<&(ZoneId, Zone)> {
-        let is_match = |zone: &Zone| zone.name.to_lowercase() == name.to_lowercase();
-        (self.zones.iter().find(|(_, zone)| is_match(zone))).with_context(|| {
+        let is_match = |(id, zone): &&(ZoneId, Zone)| {
+            zone.name.to_lowercase() == name.to_lowercase()
+                || (zone.name == UNLISTED_NAME && *id == ZoneId::from_name(name))
+        };
+        (self.zones.iter().find(is_match)).with_context(|| {
             let names = Vec::from_iter(self.zones.iter().map(|(_, zone)| &zone.name));
             format!("no zone is named {name:?}; the zones are {names:?}, and `kvmesh zone create` adds one")
         })
@@ -120,16 +124,21 @@ impl Site {
         }
         let zones = self.fetch_zones(option)?;
         let matches: Vec<_> = zones.iter().filter(|zone| is_match(zone)).collect();
-        let silent_zone = (zones.iter()).find(|zone| zone.zone.is_linked && zone.snapshot.is_err());
-        match (&matches[..], silent_zone) {
+        // The box may have yet to learn of a zone that another one lists.
+        let listed_zones = (zones.iter().flat_map(|zone| &zone.snapshot))
+            .flat_map(|snapshot| list_zones(&snapshot.register));
+        let has_responded = |id| (zones.iter()).any(|zone| zone.id == id && zone.snapshot.is_ok());
+        let silent_zone = (self.zones.iter().cloned().chain(listed_zones))
+            .find(|(id, zone)| zone.may_have_boxes() && !has_responded(*id));
+        match (&matches[..], &silent_zone) {
             ([_, _, ..], _) => bail!(
                 "nothing was changed: {subject:?} is in the zones {:?}; pass --zone",
                 Vec::from_iter(matches.iter().map(|zone| &zone.zone.name))
             ),
             ([zone], _) if is_unique || silent_zone.is_none() => Ok(zone.id),
-            (_, Some(zone)) => bail!(
+            (_, Some((_, zone))) => bail!(
                 "nothing was changed: the zone {:?} does not respond, and may have {subject:?}; pass --zone",
-                zone.zone.name
+                zone.name
             ),
             _ => bail!(
                 "nothing was changed: no zone lists {subject:?}; pass --zone if it belongs to one nevertheless"
@@ -167,18 +176,21 @@ pub fn connect_to_zone(
 }
 
 /// Runs `operation` for several zones at once, because a silent one takes seconds.
-pub fn map_zones<'a, T: Send>(
-    zones: &'a [(ZoneId, Zone)],
-    operation: impl Fn(&'a (ZoneId, Zone)) -> T + Sync,
+pub fn map_zones<Z: Send, T: Send>(
+    zones: impl IntoIterator<Item = Z>,
+    operation: impl Fn(Z) -> T + Sync,
 ) -> Vec<T> {
-    let run_batch = |batch: &'a [(ZoneId, Zone)]| {
+    let (mut zones, mut results, operation) =
+        (zones.into_iter().peekable(), Vec::new(), &operation);
+    while zones.peek().is_some() {
         std::thread::scope(|scope| {
-            let threads = Vec::from_iter(batch.iter().map(|zone| scope.spawn(|| operation(zone))));
-            let results = threads.into_iter().map(|thread| thread.join());
-            Vec::from_iter(results.map(|result| result.expect("a zone's thread panicked")))
-        })
-    };
-    (zones.chunks(MAX_CONCURRENT_ZONE_COUNT).flat_map(run_batch)).collect()
+            let batch = zones.by_ref().take(MAX_CONCURRENT_ZONE_COUNT);
+            let threads = Vec::from_iter(batch.map(|zone| scope.spawn(move || operation(zone))));
+            let outcomes = threads.into_iter().map(|thread| thread.join());
+            results.extend(outcomes.map(|outcome| outcome.expect("a zone's thread panicked")));
+        });
+    }
+    results
 }
 
 /// Returns the snapshots of the zones that respond, and warns of the others. Fails if none does.
@@ -190,7 +202,7 @@ pub fn select_reachable_zones(
         match snapshot {
             Ok(snapshot) => snapshots.push((zone, snapshot)),
             Err(error) if is_only_zone => return Err(error),
-            Err(_) if zone.gateways.is_empty() => {}
+            Err(_) if !zone.may_have_boxes() => {}
             Err(error) => eprintln!("warning: the list is incomplete: {error:#}"),
         }
     }

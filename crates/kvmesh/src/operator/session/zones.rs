@@ -1,12 +1,15 @@
 //! Confirms a command's change in the other zones of the site.
 
+use std::sync::atomic::Ordering;
+
 use futures::executor::block_on;
+use futures::future::{BoxFuture, FutureExt, ready};
 use kvmesh_log::templates::EditBase;
-use kvmesh_log::zones::{Zone, list_zones};
+use kvmesh_log::zones::Zone;
 use kvmesh_log::{Change, ZoneId};
 use kvmesh_net::operator::{
-    ChangeError, ContextGroup, ZoneFailure, check_zone_failures, fetch_context_sizes,
-    list_other_zones,
+    ChangeError, ChangeTarget, ContextGroup, Operator, SiteReport, ZoneFailure, ZoneSession,
+    confirm_in_site, fetch_context_sizes, list_other_zones, read_site,
 };
 
 use super::OperatorSession;
@@ -30,8 +33,11 @@ impl OperatorSession {
         base: Option<EditBase>,
     ) -> anyhow::Result<()> {
         self.confirm_change(change.clone(), base)?;
-        let mut failures = self.confirm_in_other_zones(change)?;
-        failures.retain(|failure| failure.zone.is_linked);
+        let mut failures = self.confirm_in_other_zones(change)?.failures;
+        // A zone that has never responded is expected to be silent.
+        failures.retain(|ZoneFailure { zone, .. }| {
+            zone.is_linked || zone.iter_gateway_ids().next().is_some()
+        });
         warn_of_failures(&failures);
         Ok(())
     }
@@ -63,8 +69,8 @@ impl OperatorSession {
     /// Call after this zone has confirmed `change`, which may be empty. Also updates the gateways.
     pub fn update_site(&self, change: Change) -> anyhow::Result<()> {
         let is_required = !change.entries.is_empty();
-        let mut failures = match self.confirm_in_other_zones(change) {
-            Ok(failures) => failures,
+        let report = match self.confirm_in_other_zones(change.clone()) {
+            Ok(report) => report,
             Err(error) if is_required => {
                 let cause = format!("cannot confirm it in the other zones: {error:#}");
                 return Err(ChangeError::Unconfirmed(cause).into());
@@ -74,65 +80,77 @@ impl OperatorSession {
                 return Ok(());
             }
         };
-        let result = check_zone_failures(if is_required { &failures } else { &[] });
-        failures.retain(|failure| result.is_ok() || !failure.zone.is_linked);
-        warn_of_failures(&failures);
-        Ok(result?)
+        if is_required {
+            report.check_confirmation(&change)?;
+        }
+        warn_of_failures(&report.failures);
+        Ok(())
     }
 
-    fn confirm_in_other_zones(&self, mut change: Change) -> anyhow::Result<Vec<ZoneFailure>> {
-        let register = fetch_snapshot(&self.client)?.register;
-        if list_zones(&register).is_empty() {
-            return Ok(Vec::new());
+    fn confirm_in_other_zones(&self, change: Change) -> Result<SiteReport, ChangeError> {
+        let report = run_blocking(confirm_in_site(self, change))?;
+        for ZoneFailure { zone, cause } in &report.link_failures {
+            eprintln!(
+                "warning: the boxes of the zone {0:?} do not report their templates as current: {cause}. \
+                 Run `kvmesh quorum update --zone {0}` once all zones respond",
+                zone.name
+            );
         }
-        if let Some(update) = block_on(self.operator.plan_gateway_update(&self.client))? {
-            self.confirm_change(update.clone(), None)?;
-            change.entries.extend(update.entries);
-        }
-        if change.entries.is_empty() {
-            return Ok(Vec::new());
-        }
-        let mut zones = list_other_zones(&register, self.zone);
-        let (mut updates, mut failures) = (Change::default(), Vec::new());
-        for ((id, zone), result) in
-            std::iter::zip(zones.clone(), self.submit_to_zones(&zones, &change))
-        {
-            match result {
-                Ok(update) => updates.entries.extend(update.unwrap_or_default().entries),
-                Err(error) => {
-                    zones.retain(|(other, _)| *other != id);
-                    let cause = format!("{error:#}");
-                    failures.push(ZoneFailure { zone, cause });
-                }
-            }
-        }
-        if !updates.entries.is_empty() {
-            // A zone that misses these gets them from the gateways.
-            self.confirm_change(updates.clone(), None)?;
-            self.submit_to_zones(&zones, &updates);
-        }
-        Ok(failures)
+        Ok(report)
     }
 
-    /// Each result has the update of that zone's gateways, if it needs one.
-    fn submit_to_zones(
-        &self,
-        zones: &[(ZoneId, Zone)],
-        change: &Change,
-    ) -> Vec<anyhow::Result<Option<Change>>> {
-        let options = &self.options;
-        run_with_progress(ZONES_MESSAGE, || {
-            map_zones(zones, |(id, _)| {
-                // A gateway with an old card must not confirm alone, so it gets all checks.
-                let mut session = Self::open_in_zone(options, false, Some(*id), &[])?;
-                session.is_silent = true;
-                session.confirm_change(change.clone(), None)?;
-                Ok(block_on(
-                    session.operator.plan_gateway_update(&session.client),
-                )?)
-            })
+    /// Gives the box the confirmed changes that its zone may lack, because that is new or removed.
+    pub(super) fn read_site(&mut self) -> anyhow::Result<()> {
+        let had_submitted = self.options.has_submitted.load(Ordering::Relaxed);
+        let result = run_blocking(read_site(self));
+        // Listing the zone's gateways is not the change that the command was asked for.
+        (self.options.has_submitted).store(had_submitted, Ordering::Relaxed);
+        match result {
+            Ok(false) => return Ok(()),
+            Ok(true) => {}
+            Err(error) if self.options.without_quorum => eprintln!("warning: {error}"),
+            Err(error) => Err(self.options.create_refusal(error.to_string()))?,
+        }
+        self.adopt_snapshot(fetch_snapshot(&self.client)?)
+    }
+}
+
+/// Its requests block, so its futures are ready at their first poll.
+impl ZoneSession for OperatorSession {
+    fn get_operator(&self) -> &Operator {
+        &self.operator
+    }
+
+    fn get_target(&self) -> &impl ChangeTarget {
+        &self.client
+    }
+
+    async fn open_zone(&self, zone: ZoneId) -> Result<Self, ChangeError> {
+        // A gateway with an old card must not confirm alone, so it gets all checks.
+        let result = Self::open_in_zone(&self.options, false, Some(zone), &[]);
+        Ok(Self {
+            is_silent: true,
+            ..result.map_err(convert_error)?
         })
     }
+
+    async fn confirm_in_zone(&self, change: &Change) -> Result<(), ChangeError> {
+        (self.confirm_change(change.clone(), None)).map_err(convert_error)
+    }
+
+    fn join_tasks<'a, T: Send + 'a>(tasks: Vec<BoxFuture<'a, T>>) -> BoxFuture<'a, Vec<T>> {
+        let results = run_with_progress(ZONES_MESSAGE, || map_zones(tasks, run_blocking));
+        ready(results).boxed()
+    }
+}
+
+/// Unlike [`block_on`], it permits that function inside `future`.
+fn run_blocking<T>(future: impl Future<Output = T>) -> T {
+    (future.now_or_never()).expect("the requests of a session block")
+}
+
+fn convert_error(error: anyhow::Error) -> ChangeError {
+    ChangeError::Failed(format!("{error:#}"))
 }
 
 fn warn_of_failures(failures: &[ZoneFailure]) {

@@ -1,0 +1,32 @@
+# One confirmation for the whole site
+
+## The problem
+
+Independent tests of 0.8.0 found three losses and five wrong answers in sites with zones. The fuzzer had found none: it ran a second implementation of the confirmation, and never created or removed a zone.
+All but one came from each zone deciding for itself which zones exist and which are linked.
+
+## The rule
+
+The first zone cannot be removed, so its quorum orders changes and links. `kvmesh-net/src/operator/site.rs` is the only implementation, behind the trait `ZoneSession`. The commands add their replica and their checks for old cards to each zone's session.
+
+- A change is confirmed in every zone that has a gateway's address, and always in the first. Each zone's directory is fetched after that, and the confirmation repeats for the zones that appear.
+- A link confirms the directory in the first zone, reads that quorum, confirms its log in the new zone, and only then signs `is_linked`.
+- Two write quorums share a member. It stores either the listing first, and the change then waits for the new zone, or the change first, and the link copies it.
+- A command that reads the quorum through a zone that is not linked also reads the first zone's, or refuses.
+
+## Options
+
+They were compared on paper. A box of 0.8.0 fails every merge on an unknown field, so no option could change an entry's format.
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| Which zones a change waits for | The linked ones; those with a member that was seen; those with a gateway's address | The last. "Seen" is itself a fact that a partition hides. Edits therefore exit with 3 from `invite --zone` until a gateway runs. Changes of the directory alone still wait only for linked zones, or a mistyped address could not be corrected with exit status 0 |
+| Which zone an unlinked one reads | Any linked zone; the first | The first. Another may have been removed without knowing it, and the change could not be confirmed without the first anyway |
+| How the link copies the log | Wait for the gateways' exchange; `Transfer`; `Submit` in batches | `Submit`, because only it follows a concurrent change of the set, and requires the texts. The exchange has usually delivered them, so a batch has only entries |
+| Concurrent entries of one zone | The latest by the clock; a union; a three-way merge | The merge. A clock could undo a removal, and would end "a repeated command signs the same entry". A union would bring back a gateway that `zone update` has dropped. A removal beats every concurrent entry, and a link counts only if it succeeds every removal |
+
+## What remains
+
+- A zone that is removed during an outage cannot know that. It stays current until one of its gateways reaches another zone. A command through it signs on its old log, exits with 3, and takes effect like any concurrent edit.
+- A gateway of 0.8.0 ignores a removal beside a concurrent entry. Repeating `zone remove` now signs their common successor.
+- If the text in effect of some template is lost in the first zone, no zone is linked until that template is published again.
