@@ -183,11 +183,16 @@ fn format_building(status: &BuildingStatus) -> String {
             ),
         );
     }
+    // The total lacks the boxes of an unreachable zone.
+    let total = match status.zones.iter().all(|zone| zone.box_count.is_some()) {
+        true => format!(" of {box_count}"),
+        false => String::new(),
+    };
     for group in &status.problem_groups {
         rows.push(
             "Problem",
             format!(
-                "{} ({} of {box_count} boxes). {}",
+                "{} ({}{total} boxes). {}",
                 group.title, group.box_count, group.remedy
             ),
         );

@@ -148,6 +148,19 @@ pub struct ProblemGroup {
     pub labels: Vec<String>,
 }
 
+impl ProblemGroup {
+    pub(super) fn new(code: ProblemKind, labels: impl ExactSizeIterator<Item = String>) -> Self {
+        let (title, remedy) = code.get_title_and_remedy();
+        Self {
+            code,
+            title: title.to_owned(),
+            remedy: remedy.to_owned(),
+            box_count: labels.len(),
+            labels: labels.take(MAX_GROUP_LABEL_COUNT).collect(),
+        }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct BoxStatus {
     pub id: NodeId,
@@ -517,18 +530,7 @@ fn group_problems(boxes: &[BoxStatus]) -> Vec<ProblemGroup> {
         }
     }
     let create_group = |(code, labels): (ProblemKind, Vec<&String>)| {
-        let (title, remedy) = code.get_title_and_remedy();
-        ProblemGroup {
-            code,
-            title: title.to_owned(),
-            remedy: remedy.to_owned(),
-            box_count: labels.len(),
-            labels: labels
-                .into_iter()
-                .take(MAX_GROUP_LABEL_COUNT)
-                .cloned()
-                .collect(),
-        }
+        ProblemGroup::new(code, labels.into_iter().cloned())
     };
     labels_by_kind.into_iter().map(create_group).collect()
 }

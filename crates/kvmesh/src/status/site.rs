@@ -20,8 +20,8 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::building::{
-    BoxFilter, BoxStatus, BuildingStatus, MAX_GROUP_LABEL_COUNT, SLOWEST_BOX_COUNT, sort_boxes,
-    sort_templates,
+    BoxFilter, BoxStatus, BuildingStatus, MAX_GROUP_LABEL_COUNT, ProblemGroup, SLOWEST_BOX_COUNT,
+    sort_boxes, sort_templates,
 };
 use super::grant::{Grant, GrantLedger, PollGrant};
 use super::waits::{WaitReport, WaitSummary};
@@ -96,27 +96,16 @@ impl SiteViewer {
         status.add_zone_name(&local_name);
         let fetches = Vec::from_iter(other_zones.into_iter().map(|(id, zone)| async move {
             let filter = filter.restrict_to_zone(&zone.name);
-            (zone.name, self.fetch_zone_status(id, &grant, &filter).await)
+            (zone, self.fetch_zone_status(id, &grant, &filter).await)
         }));
         let mut results = stream::iter(fetches).buffered(MAX_CONCURRENT_ZONE_COUNT);
-        while let Some((name, result)) = results.next().await {
+        while let Some((zone, result)) = results.next().await {
             match result {
                 Ok(mut zone_status) => {
-                    zone_status.add_zone_name(&name);
+                    zone_status.add_zone_name(&zone.name);
                     status.merge_zone(zone_status);
                 }
-                Err(cause) => {
-                    for rollout in &mut status.rollouts {
-                        rollout.record_silent_zone();
-                    }
-                    status.warnings.insert(0, format!(
-                        "The zone {name} is missing from this view, and gets no changes: {cause}. Check its gateways and their cable."
-                    ));
-                    status.zones.push(ZoneStatus {
-                        name,
-                        box_count: None,
-                    });
-                }
+                Err(cause) => status.record_silent_zone(zone, &cause),
             }
         }
         status.finish_merge(filter);
@@ -299,14 +288,7 @@ impl BuildingStatus {
         totals.sent_bytes = totals.sent_bytes.saturating_add(added.sent_bytes);
         totals.saved_time_s += added.saved_time_s;
         for group in other.problem_groups {
-            match (self.problem_groups.iter_mut()).find(|known| known.code == group.code) {
-                Some(known) => {
-                    add_count(&mut known.box_count, group.box_count);
-                    known.labels.extend(group.labels);
-                    known.labels.truncate(MAX_GROUP_LABEL_COUNT);
-                }
-                None => self.problem_groups.push(group),
-            }
+            self.merge_problem_group(group);
         }
         for template in &mut self.templates {
             let key = (&template.name, template.version, template.is_staged);
@@ -331,6 +313,34 @@ impl BuildingStatus {
         self.boxes.extend(other.boxes);
         self.wait_reports.extend(other.wait_reports);
         self.zones.extend(other.zones);
+    }
+
+    fn merge_problem_group(&mut self, group: ProblemGroup) {
+        match (self.problem_groups.iter_mut()).find(|known| known.code == group.code) {
+            Some(known) => {
+                known.box_count = known.box_count.saturating_add(group.box_count);
+                known.labels.extend(group.labels);
+                known.labels.truncate(MAX_GROUP_LABEL_COUNT);
+            }
+            None => self.problem_groups.push(group),
+        }
+    }
+
+    /// Its gateways count as unreachable, because they are the only boxes that this zone knows of.
+    fn record_silent_zone(&mut self, zone: Zone, cause: &str) {
+        let (addresses, name) = (zone.list_addresses(), zone.name);
+        for rollout in &mut self.rollouts {
+            rollout.record_silent_zone();
+        }
+        let labels = addresses.iter().map(|address| format!("{name}/{address}"));
+        self.merge_problem_group(ProblemGroup::new(ProblemKind::Unreachable, labels));
+        self.warnings.insert(0, format!(
+            "The zone {name} is missing from this view, and gets no changes: {cause}. Check its gateways and their cable."
+        ));
+        self.zones.push(ZoneStatus {
+            name,
+            box_count: None,
+        });
     }
 
     fn finish_merge(&mut self, filter: &BoxFilter) {

@@ -389,3 +389,39 @@ fn model_rollout_reaches_every_zone() {
         assert_eq!(test_box.get_json("/status")["report"]["model_name"], "tiny");
     }
 }
+
+/// Bugs L512, P592 and W554.
+#[test]
+fn new_zone_without_its_gateways_counts_for_labels_the_status_and_edits() {
+    let mut site = Site::start_unlinked(2);
+    for gateway in &mut site.east_boxes {
+        gateway.stop_process(Signal::KILL);
+    }
+    site.assert_failure(&["revoke", "1A", "--yes"], 1, "\"east\" does not respond");
+    let status = site.run_command(&["status", "--building"]);
+    let codes = list_fields(&status["problem_groups"], "code");
+    assert!(codes.contains(&"unreachable".into()), "{status}");
+    let path = site.main_boxes[2].write_file("house.txt", "second");
+    site.assert_failure(&["template", "publish", &path, "--yes"], 3, "\n  east: ");
+}
+
+/// Bug L511.
+#[test]
+fn edit_through_a_new_zone_reads_the_first_zone() {
+    let mut site = Site::start_unlinked(3);
+    wait_for_text(&site.east_boxes[2], "first");
+    for test_box in &mut site.main_boxes {
+        test_box.stop_process(Signal::KILL);
+    }
+    let path = site.east_boxes[2].write_file("house.txt", "second");
+    let arguments = ["template", "publish", &path, "--yes", &site.key_option];
+    site.east_boxes[2].assert_failure(
+        &arguments,
+        "nothing was changed: the zone of the box is new",
+    );
+    site.main_boxes.iter_mut().for_each(TestBox::start_process);
+    site.east_boxes[2].run_json_command(&arguments);
+    wait_for_text(&site.main_boxes[2], "second");
+    let zones = site.run_command(&["zone", "list"]);
+    assert_eq!(list_fields(&zones, "is_linked"), [true, true]);
+}
