@@ -57,10 +57,13 @@ struct KeyEntries {
     all: Vec<Arc<Entry>>,
     /// The entries that no other supersedes, by descending rank.
     heads: Vec<Arc<Entry>>,
+    /// See [`Register::list_history_blobs`].
+    history_blobs: OnceLock<Box<[BlobRef]>>,
 }
 
 impl KeyEntries {
     fn insert(&mut self, entry: Arc<Entry>) {
+        self.history_blobs.take();
         self.heads.retain(|head| !entry.supersedes(head));
         if !self.all.iter().any(|other| other.supersedes(&entry)) {
             let rank = entry.get_rank();
@@ -173,28 +176,31 @@ impl Register {
 
     /// Returns all entries of `key`, newest first: each would be in effect without those before it.
     pub fn list_history(&self, key: &Key) -> Vec<&Arc<Entry>> {
-        let entries = self.list_entries(key);
-        let mut successor_counts: BTreeMap<_, usize> =
-            entries.iter().map(|entry| (entry.id(), 0)).collect();
-        for id in entries.iter().flat_map(|entry| &entry.body().supersedes) {
-            successor_counts.entry(*id).and_modify(|count| *count += 1);
+        let convert_id = |id: &EntryId| u128::from_be_bytes(id.0);
+        let mut entries = Vec::from_iter(self.list_entries(key));
+        entries.sort_by_cached_key(|entry| convert_id(&entry.id()));
+        // A search among integers is several times faster, which a key with a long history needs.
+        let ids = Vec::from_iter(entries.iter().map(|entry| convert_id(&entry.id())));
+        let iter_predecessors = |index: usize| {
+            let superseded_ids = entries[index].body().supersedes.iter();
+            superseded_ids.filter_map(|id| ids.binary_search(&convert_id(id)).ok())
+        };
+        let mut successor_counts = vec![0; entries.len()];
+        for index in (0..entries.len()).flat_map(iter_predecessors) {
+            successor_counts[index] += 1;
         }
         // The rank alone orders imported entries.
-        let mut candidates: BinaryHeap<_> = entries
-            .iter()
-            .filter(|entry| successor_counts[&entry.id()] == 0)
-            .map(|entry| (entry.get_rank(), entry.id()))
+        let mut candidates: BinaryHeap<_> = (0..entries.len())
+            .filter(|index| successor_counts[*index] == 0)
+            .map(|index| (entries[index].get_rank(), index))
             .collect();
         let mut history = Vec::with_capacity(entries.len());
-        while let Some((_, id)) = candidates.pop() {
-            let entry = &self.entries_by_id[&id];
-            history.push(entry);
-            for id in &entry.body().supersedes {
-                if let Some(count) = successor_counts.get_mut(id) {
-                    *count -= 1;
-                    if *count == 0 {
-                        candidates.push((self.entries_by_id[id].get_rank(), *id));
-                    }
+        while let Some((_, successor_index)) = candidates.pop() {
+            history.push(entries[successor_index]);
+            for index in iter_predecessors(successor_index) {
+                successor_counts[index] -= 1;
+                if successor_counts[index] == 0 {
+                    candidates.push((entries[index].get_rank(), index));
                 }
             }
         }
@@ -244,17 +250,25 @@ impl Register {
             .chain(heads.filter(|_| key.get_author().is_none()))
             .filter_map(|entry| entry.blob())
             .collect();
-        if matches!(key, Key::Template(_) | Key::StagedTemplate(_)) {
-            let mut texts = BTreeSet::new();
-            for entry in self.list_history(key) {
-                texts.extend(entry.body().value.get_text_ref());
-                if texts.len() > HISTORY_LENGTH + 1 {
-                    break;
-                }
-                blobs.extend(entry.blob());
-            }
+        if matches!(key, Key::Template(_) | Key::StagedTemplate(_))
+            && let Some(entries) = self.entries_by_key.get(key)
+        {
+            blobs.extend((entries.history_blobs).get_or_init(|| self.list_history_blobs(key)));
         }
         blobs
+    }
+
+    /// Returns the blobs of the latest text of `key`, and of its [`HISTORY_LENGTH`] earlier ones.
+    fn list_history_blobs(&self, key: &Key) -> Box<[BlobRef]> {
+        let (mut texts, mut blobs) = (BTreeSet::new(), BTreeSet::new());
+        for entry in self.list_history(key) {
+            texts.extend(entry.body().value.get_text_ref());
+            if texts.len() > HISTORY_LENGTH + 1 {
+                break;
+            }
+            blobs.extend(entry.blob());
+        }
+        blobs.into_iter().collect()
     }
 }
 

@@ -80,6 +80,16 @@ impl<Key: Ord> NestedRateLimiter<Key> {
             && self.total.try_spend((), amount)
     }
 
+    pub fn is_exhausted(&self, key: &Key) -> bool {
+        self.total.is_exhausted(&()) || self.per_key.is_exhausted(key)
+    }
+
+    /// Spends `amount` of both budgets, even beyond their bursts.
+    pub fn spend(&mut self, key: Key, amount: f64) {
+        self.per_key.spend(key, amount);
+        self.total.spend((), amount);
+    }
+
     /// Counts work that cannot be refused, against `key` alone.
     pub fn charge_key(&mut self, key: Key, amount: f64) {
         self.per_key.spend(key, amount);

@@ -22,10 +22,13 @@ const MAX_HOLDER_COUNT: usize = 8;
 const MAX_INFORMED_PEER_COUNT: usize = 64;
 /// Each query has its own blob and its own holder. One more may go to a distant holder.
 const MAX_NEARBY_QUERY_COUNT: usize = 3;
-const MAX_EXPEDITED_QUERY_COUNT: usize = 5;
-const MAX_PARTIAL_COUNT: usize = 16;
+/// An expedited query starts while fewer chunks are awaited: those of five long blobs.
+const MAX_AWAITED_CHUNK_COUNT: usize = 5 * MAX_WINDOW_SIZE;
+/// A holder drops further requests while these wait for its flash.
+pub const MAX_QUERY_COUNT_PER_PEER: usize = 4;
+const MAX_PARTIAL_COUNT: usize = 24;
 /// So that one holder cannot evict the chunks of the others.
-const MAX_PARTIAL_COUNT_PER_PEER: usize = 3;
+const MAX_PARTIAL_COUNT_PER_PEER: usize = MAX_QUERY_COUNT_PER_PEER + 2;
 /// Distant downloads share the same few radios.
 const DISTANT_WINDOW_SIZE: usize = 2;
 /// Fewer chunks per request would add requests to the channel.
@@ -113,14 +116,21 @@ struct Holder {
 
 #[derive(Default)]
 struct Source {
-    query: Option<Query>,
+    /// Only expedited ones follow the first.
+    queries: Vec<Query>,
     round_trip_time: Option<Duration>,
     /// The first query since the last chunk.
     silence_start_time: Option<Instant>,
     retry_time: Option<Instant>,
+    /// Since the last timeout.
+    has_sent_chunk: bool,
 }
 
 impl Source {
+    fn find_query(&mut self, blob: &BlobRef) -> Option<&mut Query> {
+        self.queries.iter_mut().find(|query| query.blob == *blob)
+    }
+
     fn compute_response_timeout(&self) -> Duration {
         let timeout = 3 * self.round_trip_time.unwrap_or(INITIAL_ROUND_TRIP_TIME);
         timeout.clamp(MIN_RESPONSE_TIMEOUT, MAX_RESPONSE_TIMEOUT)
@@ -134,6 +144,14 @@ struct Query {
     send_time: Instant,
     /// `None` while the request waits for its permit.
     deadline: Option<Instant>,
+}
+
+impl Query {
+    /// Before the first chunk, `awaited_indices` may exceed the blob's length.
+    fn estimate_chunk_count(&self) -> usize {
+        let max_count = self.blob.size_bytes as usize / MAX_CHUNK_BYTES + 1;
+        self.awaited_indices.len().min(max_count)
+    }
 }
 
 struct Partial {
@@ -215,7 +233,7 @@ impl BlobDownloads {
         };
         self.partials.retain(|partial| partial.blob != *blob);
         for source in self.sources.values_mut() {
-            source.query.take_if(|query| query.blob == *blob);
+            source.queries.retain(|query| query.blob != *blob);
         }
         let may_lack_blob =
             |peer: &NodeId| download.holders.iter().all(|holder| holder.peer != *peer);
@@ -230,7 +248,7 @@ impl BlobDownloads {
         if (self.downloads.get(blob)).is_some_and(|download| !download.is_expedited) {
             // An unsent query may wait for the permit of its lower priority for seconds.
             for source in self.sources.values_mut() {
-                (source.query).take_if(|query| query.blob == *blob && query.deadline.is_none());
+                (source.queries).retain(|query| query.blob != *blob || query.deadline.is_some());
             }
         }
         if let Some(download) = self.downloads.get_mut(blob) {
@@ -329,37 +347,46 @@ impl BlobDownloads {
         self.expire_queries(now);
         for (peer, source) in self.sources.iter_mut().filter(|(peer, _)| !is_nearby(peer)) {
             // The permit for a distant request can take long, and a nearby holder may have appeared.
-            source.query.take_if(|query| {
+            source.queries.retain(|query| {
                 let mut holders = self.downloads[&query.blob].iter_best_holders(&is_nearby);
-                query.deadline.is_none() && !holders.any(|holder| holder.peer == *peer)
+                query.deadline.is_some() || holders.any(|holder| holder.peer == *peer)
             });
         }
         let queries = self.sources.iter();
-        let queries = queries.filter_map(|(peer, source)| Some((peer, source.query.as_ref()?)));
+        let queries = queries
+            .flat_map(|(peer, source)| source.queries.iter().map(move |query| (peer, query)));
+        let chunk_counts = queries
+            .clone()
+            .map(|(_, query)| query.estimate_chunk_count());
+        let awaited_chunk_count: usize = chunk_counts.sum();
         let busy_blobs: Vec<_> = queries.clone().map(|(_, query)| query.blob).collect();
         let nearby_query_count = queries.filter(|(peer, _)| is_nearby(peer)).count();
         let has_distant_query = busy_blobs.len() > nearby_query_count;
         let is_under_load = is_congested || self.count_active() > 1;
-        let is_available = |peer: &NodeId| {
-            self.sources
-                .get(peer)
-                .is_none_or(|source| source.query.is_none() && source.retry_time.is_none())
+        let is_available = |peer: &NodeId, is_expedited: bool| {
+            self.sources.get(peer).is_none_or(|source| {
+                let max_count = match is_expedited && !is_congested && source.has_sent_chunk {
+                    true => MAX_QUERY_COUNT_PER_PEER,
+                    false => 1,
+                };
+                source.queries.len() < max_count && source.retry_time.is_none()
+            })
         };
         let candidates = self.downloads.iter().filter_map(|(blob, download)| {
             if download.is_complete || busy_blobs.contains(blob) {
                 return None;
             }
             let has_capacity = |peer: &NodeId| match (is_nearby(peer), download.is_expedited) {
-                (_, true) => busy_blobs.len() < MAX_EXPEDITED_QUERY_COUNT,
+                (_, true) => awaited_chunk_count < MAX_AWAITED_CHUNK_COUNT,
                 (true, false) => nearby_query_count < MAX_NEARBY_QUERY_COUNT,
                 (false, false) => {
                     let is_new = now - download.start_time < NEARBY_ONLY_DURATION;
                     !(has_distant_query || is_under_load && is_new)
                 }
             };
-            let holder = download
-                .iter_best_holders(&is_nearby)
-                .find(|holder| is_available(&holder.peer) && has_capacity(&holder.peer))?;
+            let holder = download.iter_best_holders(&is_nearby).find(|holder| {
+                is_available(&holder.peer, download.is_expedited) && has_capacity(&holder.peer)
+            })?;
             let order = (!download.is_expedited, download.rank, download.start_time);
             Some((order, *blob, holder.peer))
         });
@@ -394,7 +421,7 @@ impl BlobDownloads {
         };
         let indices = (0..MAX_CHUNK_COUNT as u8).filter(is_missing);
         let indices: Vec<_> = indices.take(window_size).collect();
-        source.query = Some(Query {
+        source.queries.push(Query {
             blob,
             awaited_indices: indices.clone(),
             has_chunk: false,
@@ -413,8 +440,8 @@ impl BlobDownloads {
     /// Returns false if `query` has become obsolete while it waited for its permit.
     pub fn is_unsent(&self, query: &ChunkQuery) -> bool {
         let source = self.sources.get(&query.peer);
-        let other = source.and_then(|source| source.query.as_ref());
-        other.is_some_and(|other| other.blob == query.blob && other.deadline.is_none())
+        let mut others = source.into_iter().flat_map(|source| &source.queries);
+        others.any(|other| other.blob == query.blob && other.deadline.is_none())
     }
 
     /// Starts the timeout of `query`, of at least `loss_timeout`. Returns false if it is obsolete.
@@ -429,7 +456,7 @@ impl BlobDownloads {
         }
         let source = self.sources.entry(query.peer).or_default();
         let timeout = source.compute_response_timeout();
-        if let Some(query) = &mut source.query {
+        if let Some(query) = source.find_query(&query.blob) {
             query.send_time = now;
             query.deadline = Some(now + timeout.max(loss_timeout));
         }
@@ -450,7 +477,7 @@ impl BlobDownloads {
             download.holders.retain(|holder| holder.peer != peer);
         }
         if let Some(source) = self.sources.get_mut(&peer) {
-            source.query.take_if(|query| query.blob == *blob);
+            source.queries.retain(|query| query.blob != *blob);
             source.silence_start_time = None;
         }
     }
@@ -459,7 +486,7 @@ impl BlobDownloads {
     pub fn handle_withheld(&mut self, blob: &BlobRef, now: Instant) {
         for source in self.sources.values_mut() {
             let timeout = source.compute_response_timeout();
-            if let Some(query) = source.query.as_mut().filter(|query| query.blob == *blob) {
+            if let Some(query) = source.find_query(blob) {
                 query.deadline = (query.deadline).min(Some(query.send_time + timeout));
             }
         }
@@ -534,8 +561,9 @@ impl BlobDownloads {
         let deadline = now + (2 * round_trip_time).clamp(MIN_CHUNK_TIMEOUT, MAX_RESPONSE_TIMEOUT);
         let pause = QUEUEING_PAUSE_FACTOR * round_trip_time.saturating_sub(MAX_WINDOW_DURATION);
         source.silence_start_time = None;
+        source.has_sent_chunk = true;
         source.retry_time = (!pause.is_zero()).then_some(now + pause.min(MAX_QUEUEING_PAUSE));
-        if let Some(query) = source.query.as_mut().filter(|query| query.blob == blob) {
+        if let Some(query) = source.find_query(&blob) {
             let count = query.awaited_indices.len();
             query
                 .awaited_indices
@@ -544,13 +572,14 @@ impl BlobDownloads {
                 query.has_chunk = true;
                 query.deadline = Some(deadline);
             }
-            source
-                .query
-                .take_if(|query| query.awaited_indices.is_empty());
+            (source.queries).retain(|query| !query.awaited_indices.is_empty());
         }
-        // On a slow link, the chunks of the other holders are queued behind this one.
-        let other_sources = self.sources.iter_mut().filter(|(other, _)| **other != peer);
-        for query in other_sources.filter_map(|(_, source)| source.query.as_mut()) {
+        // On a slow link, the chunks of the other queries are queued behind this one.
+        let queries = self
+            .sources
+            .values_mut()
+            .flat_map(|source| &mut source.queries);
+        for query in queries.filter(|query| query.blob != blob) {
             let extended_deadline = deadline.min(query.send_time + MAX_RESPONSE_TIMEOUT);
             query.deadline = query.deadline.map(|time| time.max(extended_deadline));
         }
@@ -593,13 +622,12 @@ impl BlobDownloads {
         self.sources.retain(|peer, source| {
             source.retry_time.take_if(|time| *time <= now);
             let is_expired = |query: &mut Query| query.deadline.is_some_and(|time| time <= now);
-            let Some(query) = source
-                .query
-                .take_if(is_expired)
-                .filter(|query| !query.has_chunk)
-            else {
+            let expired_queries = source.queries.extract_if(.., is_expired);
+            let lost_queries: Vec<_> = expired_queries.filter(|query| !query.has_chunk).collect();
+            if lost_queries.is_empty() {
                 return true;
-            };
+            }
+            source.has_sent_chunk = false;
             let silence = now - *source.silence_start_time.get_or_insert(now);
             if silence >= HOLDER_TIMEOUT {
                 for download in downloads.values_mut() {
@@ -608,9 +636,10 @@ impl BlobDownloads {
                 return false;
             }
             source.retry_time = Some(now + silence / BACKOFF_DIVISOR);
-            let holders = downloads.get_mut(&query.blob).into_iter();
-            for holder in holders.flat_map(|download| &mut download.holders) {
-                if holder.peer == *peer {
+            for query in lost_queries {
+                let holders = downloads.get_mut(&query.blob).into_iter();
+                let holders = holders.flat_map(|download| &mut download.holders);
+                for holder in holders.filter(|holder| holder.peer == *peer) {
                     holder.turn_count += 1;
                     holder.turn_start_time = None;
                 }
@@ -621,8 +650,8 @@ impl BlobDownloads {
 
     pub fn poll_timeout(&self, now: Instant) -> Option<Instant> {
         let source_times = self.sources.values().flat_map(|source| {
-            let deadline = source.query.as_ref().and_then(|query| query.deadline);
-            deadline.into_iter().chain(source.retry_time)
+            let deadlines = source.queries.iter().filter_map(|query| query.deadline);
+            deadlines.chain(source.retry_time)
         });
         let distant_times = self
             .downloads

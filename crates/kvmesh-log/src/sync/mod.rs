@@ -9,9 +9,11 @@ mod machine;
 mod messages;
 #[cfg(test)]
 mod tests;
+mod window;
 
 pub use blob_encoding::{BlobSketch, EncodedBlob, MAX_CHUNK_COUNT};
-pub use downloads::{BlobDownloads, ChunkQuery, MissingBlob};
+pub use downloads::{BlobDownloads, ChunkQuery, MAX_QUERY_COUNT_PER_PEER, MissingBlob};
 pub use listing::{IdRange, ItemId, ItemSet, Listing};
 pub use machine::{Link, PushTiming, SetDigest, SyncLimits, SyncMachine, Transmit};
 pub use messages::*;
+pub use window::RequestWindow;

@@ -7,6 +7,7 @@ mod currency;
 mod currency_driver;
 mod directory;
 mod driver;
+mod entry_source;
 mod handle;
 pub mod names;
 mod persistence;

@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::sync::{
-    BaseChoice, BlobDownloads, Link, MAX_INLINE_BYTES, MissingBlob, Offer, Summary, SyncMachine,
-    compute_set_digest,
+    BaseChoice, BlobDownloads, Link, MAX_INLINE_BYTES, MAX_OFFERED_ID_COUNT, MissingBlob, Offer,
+    Summary, SyncMachine, compute_set_digest,
 };
 use kvmesh_log::{BlobRef, Entry, EntryId, InsertError, Insertion, Key, Register};
 use kvmesh_records::Member;
@@ -23,7 +23,7 @@ const HISTORY_RANK: u8 = 2;
 
 const MAX_REJECTION_COUNT: usize = 256;
 const MAX_RECOVERED_BLOB_COUNT: usize = 8;
-/// After this time, an entry beyond its author's rate limit is fetched again.
+/// After this time, an entry or a text beyond its author's rate limit is fetched again.
 const DEFERRAL_DURATION: Duration = Duration::from_secs(60);
 
 pub(super) fn get_time() -> Instant {
@@ -81,7 +81,7 @@ pub(super) struct Replica {
     /// Whether the last attempt to write the unsaved entries and blobs has failed.
     pub is_save_failing: bool,
     members: Arc<[Arc<Member>]>,
-    name_budget: ReceiverBudget,
+    pub name_budget: ReceiverBudget,
     deferral_end_time: Option<Instant>,
     /// The latest downloads that replaced an unreadable file, whose new copy may be unreadable too.
     recovered_blobs: VecDeque<(BlobRef, Bytes)>,
@@ -235,8 +235,17 @@ impl Replica {
         let is_held = new_blobs.any(|blob| self.downloads.is_missing(&blob));
         let links = topology.links.iter().copied();
         let links: Vec<_> = links.filter(|link| Some(link.peer) != source).collect();
-        self.machine
-            .add_items(&new_ids, &links, topology.member_count, is_held, get_time());
+        // The peers probably have the entries of a catch-up, and the push's digest shows any other.
+        let max_count = source.map_or(usize::MAX, |_| MAX_OFFERED_ID_COUNT);
+        let (offered_ids, other_ids) = new_ids.split_at(new_ids.len().min(max_count));
+        self.machine.add_items(
+            offered_ids,
+            &links,
+            topology.member_count,
+            is_held,
+            get_time(),
+        );
+        self.machine.cancel_fetches(other_ids);
         results
     }
 
@@ -261,6 +270,9 @@ impl Replica {
     /// Discards `bytes` unless an entry requires them.
     fn insert_blob(&mut self, bytes: &Bytes, links: &[Link]) {
         let blob = BlobRef::compute(bytes);
+        if self.downloads.is_missing(&blob) {
+            (self.name_budget).charge_text(blob, &self.register, self.members.len());
+        }
         let notified_peers = self.downloads.remove_blob(&blob);
         if let Some(candidate) = self.candidates.get_mut(&blob) {
             candidate.bytes = Some(bytes.clone());
@@ -307,9 +319,15 @@ impl Replica {
             if let Some(blob) = entry.blob()
                 && is_missing(&blob)
                 && !self.downloads.is_missing(&blob)
+                && let Some(is_admitted) = self.name_budget.admit_download(entry, &self.register)
             {
-                let missing = self.describe_missing_blob(entry, blob);
-                self.downloads.insert_blob(missing, get_time());
+                if is_admitted {
+                    let missing = self.describe_missing_blob(entry, blob);
+                    self.downloads.insert_blob(missing, get_time());
+                } else {
+                    self.deferral_end_time
+                        .get_or_insert(get_time() + DEFERRAL_DURATION);
+                }
             }
         }
     }
@@ -388,6 +406,7 @@ impl Replica {
             self.rejections
                 .retain(|(_, rejection)| *rejection == Rejection::Obsolete);
             self.machine.forget_comparisons();
+            self.update_downloads();
         }
         let is_missing =
             |id: &&EntryId| !self.register.contains(id) && self.get_rejection(id).is_none();

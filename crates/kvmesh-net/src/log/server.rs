@@ -6,14 +6,16 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_log::roster;
-use kvmesh_log::sync::{ListResponse, Listing, Request, encode_entry_page};
+use kvmesh_log::sync::{
+    ListResponse, Listing, MAX_QUERY_COUNT_PER_PEER, Request, encode_entry_page,
+};
 use tokio::sync::mpsc;
 
 use super::handle::Log;
 use crate::transport::Datagram;
 
 /// Of one peer, for flash or for an encoding. Further ones count as lost.
-const MAX_WAITING_REQUEST_COUNT: usize = 4;
+const MAX_WAITING_REQUEST_COUNT: usize = MAX_QUERY_COUNT_PER_PEER;
 
 impl Log {
     pub(super) async fn serve_requests(self, mut datagrams: mpsc::Receiver<Datagram>) {

@@ -36,6 +36,8 @@ pub(super) struct SharedMerges {
     pub locks: LockMap<NodeId>,
     /// Held by the merge of a read that is downloading entries.
     pub download_lock: tokio::sync::Mutex<()>,
+    /// The same among the pulls that nothing waits for.
+    pub background_download_lock: tokio::sync::Mutex<()>,
     /// The number of the last finished merge with each peer, and its result.
     pub results: Mutex<BTreeMap<NodeId, (u64, Option<PeerState>)>>,
     pub started_count: AtomicU64,

@@ -1,6 +1,7 @@
 //! Carries out the pushes and pulls of records that the sync machines plan.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -39,15 +40,15 @@ struct RecordSource<'a> {
     /// `None` for a pull that no command and no join waits for.
     policy: Option<RetryPolicy>,
     /// An estimate from the listings and offers so far.
-    missing_count: usize,
-    has_timed_out: bool,
+    missing_count: AtomicUsize,
+    has_timed_out: AtomicBool,
 }
 
 impl RecordSource<'_> {
-    async fn call<T: serde::de::DeserializeOwned>(&mut self, request: &Request) -> Option<T> {
+    async fn call<T: serde::de::DeserializeOwned>(&self, request: &Request) -> Option<T> {
         let policy = self.policy.unwrap_or_else(|| self.select_policy(request));
         let response = self.replica.call_peer(self.peer, request, policy).await;
-        self.has_timed_out |= response.is_none();
+        (self.has_timed_out).fetch_or(response.is_none(), Ordering::Relaxed);
         response
     }
 
@@ -59,7 +60,7 @@ impl RecordSource<'_> {
             RetryPolicy::PERSISTENT
         } else if self.set.is_revoking() {
             RetryPolicy::NORMAL.with_urgency(true)
-        } else if self.missing_count >= BULK_RECORD_COUNT
+        } else if self.missing_count.load(Ordering::Relaxed) >= BULK_RECORD_COUNT
             || (is_large_record && state.expedited_limiter.try_spend((), 1.0))
         {
             RetryPolicy::EXPEDITED
@@ -72,9 +73,14 @@ impl RecordSource<'_> {
 impl PullSource for RecordSource<'_> {
     type Id = RecordId;
     const MAX_ITEM_BYTES: usize = MAX_RECORD_BYTES;
+    const MAX_RANGE_COUNT: usize = MAX_RANGE_COUNT;
+
+    fn get_window_size(&self) -> usize {
+        1
+    }
 
     fn compare_listing(
-        &mut self,
+        &self,
         listing: &Listing<RecordId>,
         range: IdRange,
     ) -> (Vec<RecordId>, Vec<IdRange>) {
@@ -87,25 +93,25 @@ impl PullSource for RecordSource<'_> {
         }
         // Concurrent pulls then rarely request the same records.
         ranges.shuffle(&mut state.rng);
-        self.missing_count += ids.len();
+        self.missing_count.fetch_add(ids.len(), Ordering::Relaxed);
         (ids, ranges)
     }
 
-    fn retain_missing(&mut self, ids: &mut Vec<RecordId>) {
+    fn retain_missing(&self, ids: &mut Vec<RecordId>) {
         let state = self.replica.lock_state();
         ids.retain(|id| state.needs_record(id));
     }
 
-    async fn request_listings(&mut self, ranges: &[IdRange]) -> Option<Vec<Listing<RecordId>>> {
+    async fn request_listings(&self, ranges: &[IdRange]) -> Option<Vec<Listing<RecordId>>> {
         let request = Request::List {
             set: self.set,
-            ranges: ranges[..ranges.len().min(MAX_RANGE_COUNT)].to_vec(),
+            ranges: ranges.to_vec(),
         };
         let ListResponse(listings) = self.call(&request).await?;
         Some(listings)
     }
 
-    async fn request_page(&mut self, ids: &[RecordId], prefix: &[u8]) -> Option<Bytes> {
+    async fn request_page(&self, ids: &[RecordId], prefix: &[u8]) -> Option<Bytes> {
         let request = Request::Get {
             ids: ids.to_vec(),
             offset: prefix.len() as u32,
@@ -115,7 +121,7 @@ impl PullSource for RecordSource<'_> {
         Some(page)
     }
 
-    async fn accept_items(&mut self, items: &[(RecordId, Bytes)]) -> Option<usize> {
+    async fn accept_items(&self, items: &[(RecordId, Bytes)]) -> Option<usize> {
         let encodings: Vec<_> = items.iter().map(|(_, encoded)| encoded.clone()).collect();
         let mut state = self.replica.lock_state();
         let ids = state.receive_records(self.peer, &encodings.concat());
@@ -142,14 +148,14 @@ impl RecordReplica {
             Transmit::List { peer } => self.pull_set(&log, peer, set, None).await,
             Transmit::Fetch { peer, ref ids } => {
                 let mut source = self.create_source(peer, set, None);
-                source.missing_count = ids.len();
+                source.missing_count = ids.len().into();
                 let mut ids = ids.clone();
                 ids.shuffle(&mut self.lock_state().rng);
-                let result = fetch_items(&mut source, ids).await;
-                if source.has_timed_out {
+                let result = fetch_items(&source, ids).await;
+                if source.has_timed_out.into_inner() {
                     self.lock_state().record_failure(&peer);
                 }
-                result.map(drop)
+                result
             }
         };
         let state = &mut *self.lock_state();
@@ -174,8 +180,8 @@ impl RecordReplica {
             peer,
             set,
             policy,
-            missing_count: 0,
-            has_timed_out: false,
+            missing_count: 0.into(),
+            has_timed_out: false.into(),
         }
     }
 
@@ -191,12 +197,12 @@ impl RecordReplica {
             let on_page = || self.record_progress(set);
             return log.pull_roster(peer, policy.is_some(), &on_page).await;
         }
-        let mut source = self.create_source(peer, set, policy);
+        let source = self.create_source(peer, set, policy);
         let is_complete = match source.request_listings(&[IdRange::default()]).await {
-            Some(root) => download_listing(&mut source, root).await,
+            Some(root) => download_listing(&source, root).await,
             None => None,
         };
-        if source.has_timed_out && policy.is_none() {
+        if source.has_timed_out.into_inner() && policy.is_none() {
             self.lock_state().record_failure(&peer);
         }
         // Members replace their records all the time, and push the new versions.

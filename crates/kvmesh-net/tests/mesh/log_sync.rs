@@ -2,6 +2,7 @@
 
 mod dishonest_peer;
 mod flash;
+mod long_logs;
 
 use std::sync::Arc;
 

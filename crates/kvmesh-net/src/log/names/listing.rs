@@ -100,10 +100,15 @@ impl Names {
         !self.list_offers(name).is_empty() || self.get_former_name(name).is_some()
     }
 
-    /// Whether only boxes that have left offer `name`, and this box lacks their lists of kept names.
+    /// Whether only boxes that have left offer `name`, and this box lacks their lists of kept names,
+    /// or whether its only namings are deferred by their authors' rate limits.
     pub fn is_undecided(&self, name: &str) -> bool {
         let list_listed = |register: &_| list_namings(register).into_iter().cloned().collect();
-        !self.select_offers(name, list_parked_namings).is_empty()
+        let is_deferred = {
+            let replica = self.log().lock_replica();
+            (replica.name_budget).has_deferred_naming(NameHash::compute(name), &replica.register)
+        };
+        (is_deferred || !self.select_offers(name, list_parked_namings).is_empty())
             && self.select_offers(name, list_listed).is_empty()
     }
 

@@ -222,3 +222,57 @@ fn flash_of_every_box_stays_bounded_while_a_resident_names_and_withdraws() {
         }
     });
 }
+
+#[test]
+fn withdrawn_texts_cost_a_returning_box_no_budget() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(4), 4).await;
+        cluster.publish_template(0, "first").await.unwrap();
+        sleep_seconds(60).await;
+        // The texts of each round would cost a fifth of the budget, but no box downloads them.
+        for round in 0..12 {
+            cluster.network.apply_fault(&LinkFault::Partition(vec![0]));
+            for index in 0..10 {
+                let text = format!("{round} {index} {}", "a".repeat(60_000));
+                let template = append_naming(&cluster, 0, &text).await;
+                append_command(&cluster, 0, |command| {
+                    command.sign_withdrawal(template.name(), || true).unwrap()
+                })
+                .await;
+            }
+            cluster.network.apply_fault(&LinkFault::Heal);
+            let log = cluster.meshes[3].log();
+            log.merge_with(cluster.get_id(0)).await.unwrap();
+        }
+        let template = append_naming(&cluster, 0, "last").await;
+        cluster
+            .wait_until([3], 30, |mesh| is_listed(mesh, template.name()))
+            .await;
+    });
+}
+
+#[test]
+fn deferred_name_is_not_reported_as_absent() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(4), 4).await;
+        cluster.publish_template(0, "first").await.unwrap();
+        let mut deferred_count = 0;
+        for index in 0..60 {
+            let template = append_naming(&cluster, 0, &create_random_text(59_000 + index)).await;
+            sleep_seconds(5).await;
+            let mesh = &cluster.meshes[1];
+            if !mesh.names().has_name(template.name()) {
+                deferred_count += 1;
+                let response = request_model(mesh, template.name()).await;
+                let is_known = mesh.names().has_name(template.name());
+                assert!(is_known || response != Response::Current);
+            }
+            let sign_withdrawal =
+                |command: NameCommand| command.sign_withdrawal(template.name(), || true).unwrap();
+            append_command(&cluster, 0, sign_withdrawal).await;
+        }
+        assert!(deferred_count > 0);
+        let response = request_model(&cluster.meshes[1], "other:0").await;
+        assert_eq!(response, Response::Current);
+    });
+}
