@@ -41,6 +41,12 @@ impl Target {
         self.files.iter().map(|file| file.id).collect()
     }
 
+    /// Yields each key whose value differs from that of `other`.
+    pub fn list_differing_keys<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a String> {
+        let keys = BTreeSet::from_iter(self.settings.keys().chain(other.settings.keys()));
+        (keys.into_iter()).filter(|key| self.settings.get(*key) != other.settings.get(*key))
+    }
+
     pub fn validate(&self, kind: RolloutKind) -> Result<(), EntryError> {
         check_limit("file count", self.files.len(), MAX_FILE_COUNT)?;
         let mut names = BTreeSet::new();
@@ -77,11 +83,9 @@ impl Rollout {
         }
     }
 
-    /// Yields the keys whose values differ from the previous target's. A key may repeat.
+    /// Yields the keys whose values differ from the previous target's.
     pub fn list_changed_keys(&self) -> impl Iterator<Item = &String> {
-        let (settings, previous) = (&self.target.settings, &self.previous_target.settings);
-        (settings.keys().chain(previous.keys()))
-            .filter(|key| settings.get(*key) != previous.get(*key))
+        self.target.list_differing_keys(&self.previous_target)
     }
 
     pub(crate) fn validate(&self, kind: RolloutKind) -> Result<(), EntryError> {

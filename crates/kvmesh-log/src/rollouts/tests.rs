@@ -268,3 +268,32 @@ fn box_that_declines_is_replaced_in_the_first_wave() {
     });
     assert_eq!(zone.start_times_s.len(), 2 * first_wave.len());
 }
+
+#[test]
+fn boxes_that_have_the_model_already_shorten_no_wave() {
+    let mut zone = TestZone::new(16);
+    zone.rollout.min_wave_time_s = 3600;
+    let first_wave = zone.list_first_wave();
+    for index in (0..16).filter(|index| !first_wave.contains(index)).take(3) {
+        zone.members[index].1 = NEW_FINGERPRINT;
+    }
+    // In the second run, every box has restarted after the first wave.
+    for _ in 0..2 {
+        zone.run_boxes(|_| Some(create_success()));
+        assert_eq!(zone.list_started_boxes(), zone.list_first_wave());
+    }
+}
+
+#[test]
+fn downloads_that_end_late_do_not_merge_the_waves() {
+    let mut zone = TestZone::new(100);
+    zone.rollout.min_wave_time_s = 3600;
+    zone.run_boxes(|_| Some(create_success()));
+    let (waves, start_time) = (zone.compute_waves(), Instant::now());
+    for (id, _) in (zone.members.iter()).filter(|(id, _)| !waves.is_in_first_wave(id)) {
+        let mut timer = WaveTimer::new(REPORT_TIMEOUT, start_time);
+        timer.poll_turn(&waves, id, false, start_time);
+        let delay = timer.poll_turn(&waves, id, true, start_time + Duration::from_secs(86_400));
+        assert!(delay.as_secs() >= 3600);
+    }
+}

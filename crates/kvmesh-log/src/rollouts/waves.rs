@@ -2,6 +2,7 @@
 //! order from the rollout and the member list, and times its own turn.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::discriminant;
 use std::time::{Duration, Instant};
 
 use kvmesh_core::attestation::rank_verifiers;
@@ -78,6 +79,8 @@ pub struct Waves {
     outcomes: BTreeMap<NodeId, Outcome>,
     pause_percent: usize,
     wave_time: Duration,
+    /// The operator's. It also applies to a box that has missed its turn.
+    min_wave_time: Duration,
     spacing: Duration,
     lacks_origin: bool,
     /// The members that list the fingerprint which the first wave has reported.
@@ -144,6 +147,7 @@ impl Waves {
         };
         let switched_members = (members.iter())
             .filter(|(_, fingerprint)| changes_fingerprint && fingerprints.contains(fingerprint));
+        let min_wave_time = Duration::from_secs(rollout.min_wave_time_s.into());
         Self {
             lacks_origin: origin_count > 0
                 && !(ids[..origin_count].iter()).any(|id| outcomes.contains_key(id)),
@@ -152,7 +156,8 @@ impl Waves {
             // A box first waits until it is idle.
             wave_time: (2 * Duration::from_secs(max_duration_s.into()))
                 .clamp(MIN_WAVE_TIME, MAX_MEASURED_WAVE_TIME)
-                .max(Duration::from_secs(rollout.min_wave_time_s.into())),
+                .max(min_wave_time),
+            min_wave_time,
             pause_percent: rollout.pause_percent.into(),
             groups,
             outcomes,
@@ -161,6 +166,14 @@ impl Waves {
 
     pub fn get_outcome(&self, id: &NodeId) -> Option<&Outcome> {
         self.outcomes.get(id)
+    }
+
+    /// Whether the waves depend on the `outcome` of the box `id`, and lack it.
+    pub fn needs_report(&self, id: &NodeId, outcome: &Outcome) -> bool {
+        match self.get_outcome(id) {
+            Some(reported) => discriminant(reported) != discriminant(outcome),
+            None => self.is_in_first_wave(id) || matches!(outcome, Outcome::Failed(_)),
+        }
     }
 
     pub fn is_in_first_wave(&self, id: &NodeId) -> bool {
@@ -198,19 +211,33 @@ impl Waves {
         2 * self.count_first_reports() >= self.iter_first_wave().count()
     }
 
+    /// Returns the index of `id` among the boxes of the later waves, and the number of its wave.
+    fn find_later_position(&self, id: &NodeId) -> (usize, u32) {
+        let later_boxes = (self.groups[FIRST_GROUP_COUNT..].iter().zip(1..))
+            .flat_map(|(ids, wave_number)| ids.iter().map(move |id| (id, wave_number)));
+        (later_boxes.enumerate())
+            .find(|(_, (other, _))| *other == id)
+            .map_or((0, 1), |(index, (_, wave_number))| (index, wave_number))
+    }
+
+    /// Whether boxes behind `id` have switched, so that it has been off or downloading.
+    fn has_turn_passed(&self, id: &NodeId) -> bool {
+        self.switched_count > self.iter_first_wave().count() + self.find_later_position(id).0
+    }
+
     /// Returns the time from the first wave's end to the turn of `id`, or `None` in the first wave.
-    fn compute_delay(&self, id: &NodeId, awaits_origin: bool) -> Option<Duration> {
+    fn compute_delay(
+        &self,
+        id: &NodeId,
+        awaits_origin: bool,
+        has_missed_turn: bool,
+    ) -> Option<Duration> {
         if self.is_in_first_wave(id) {
             return None;
         }
-        let later_boxes = (self.groups[FIRST_GROUP_COUNT..].iter().zip(1..))
-            .flat_map(|(ids, wave_number)| ids.iter().map(move |id| (id, wave_number)));
-        let (index, (_, wave_number)) = (later_boxes.enumerate())
-            .find(|(_, (other, _))| *other == id)
-            .unwrap_or((0, (id, 1)));
-        // Boxes behind it have switched, so it has been off or downloading.
-        if self.switched_count > self.iter_first_wave().count() + index {
-            return Some(Duration::ZERO);
+        let (index, wave_number) = self.find_later_position(id);
+        if has_missed_turn {
+            return Some(self.min_wave_time * wave_number);
         }
         let wave_count = wave_number + u32::from(awaits_origin) * ORIGIN_TIMEOUT_WAVE_COUNT;
         Some(self.wave_time * wave_count + self.spacing * index as u32)
@@ -227,6 +254,8 @@ pub struct WaveTimer {
     download_time: Duration,
     /// When this box had the files.
     ready_time: Option<Instant>,
+    /// As of `ready_time`. Later, each early switch would make the next box seem late.
+    has_missed_turn: bool,
     first_wave_end_time: Option<Instant>,
 }
 
@@ -237,6 +266,7 @@ impl WaveTimer {
             start_time: now,
             download_time: Duration::ZERO,
             ready_time: None,
+            has_missed_turn: false,
             first_wave_end_time: None,
         }
     }
@@ -255,8 +285,8 @@ impl WaveTimer {
         has_files: bool,
         now: Instant,
     ) -> Duration {
-        if has_files {
-            self.ready_time.get_or_insert(now);
+        if has_files && self.ready_time.is_none() {
+            (self.ready_time, self.has_missed_turn) = (Some(now), waves.has_turn_passed(id));
         }
         // The first wave may be farther from the files' source, so it gets twice this box's time.
         let has_timed_out = self.ready_time.is_some_and(|time| {
@@ -270,8 +300,9 @@ impl WaveTimer {
         }
         let awaits_origin = waves.lacks_origin && self.first_wave_end_time.is_some();
         match (
-            waves.compute_delay(id, awaits_origin),
-            self.first_wave_end_time,
+            waves.compute_delay(id, awaits_origin, self.has_missed_turn),
+            // Downloads that end together must not merge the waves.
+            (self.first_wave_end_time).map(|time| time.max(self.ready_time.unwrap_or(now))),
         ) {
             (None, _) => Duration::ZERO,
             (Some(delay), Some(time)) => delay.saturating_sub(now - time),
