@@ -21,7 +21,8 @@ The first fix tried each read three times in half a second, which left every lon
 
 **Fix.** A start that does not run its selection, or does not know it, is a fallback (`rollout/fallback.rs`). Its store deletes no other model's block, and no attempt drops a selection.
 It verifies the files after 2 s, and then at doubling intervals of up to 17 minutes. Once they are intact, it restarts in a gap between requests, and checks the model in a child first.
-Only a model whose files are intact, and that fails to load in five such restarts over 11 minutes, loses its blocks. The box then needs the budget for the model that it can run.
+The first fix gave up after five such restarts with intact files, and deleted the blocks. A box now stays a fallback for as long as it does not run its selection, and its restarts back off to one in 18 hours.
+Its own model has only the rest of the budget until then, or until a rollback or another rollout.
 
 **Tests.** `long_read_error_at_a_start_keeps_the_cache_and_ends_with_the_rolled_out_model` and `wrong_bytes_in_the_selections_keep_the_cache_and_the_rolled_out_model` fail without the fix.
-Also `config_rollout_during_a_fallback_does_not_give_up_the_rolled_out_model`, `transient_read_error_at_a_start_keeps_the_rolled_out_model`, and the store's `retained_blocks_of_another_model_*`. The state format's path has only a unit test of its first step.
+Also `intact_model_that_does_not_load_for_a_day_keeps_its_blocks`, `config_rollout_during_a_fallback_does_not_give_up_the_rolled_out_model`, `transient_read_error_at_a_start_keeps_the_rolled_out_model`, and the store's `retained_blocks_of_another_model_*`. The state format's path has only a unit test of its first step.

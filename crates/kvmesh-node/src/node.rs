@@ -17,7 +17,7 @@ use rand::RngExt;
 use crate::distribution::Files;
 use crate::prompt::request::{Completion, CompletionRequest, SubmitError};
 use crate::prompt::submission::Submitter;
-use crate::rollouts::require_model_files;
+use crate::rollouts::{LocalRollouts, require_model_files};
 use crate::startup::{NodeConfig, NodeState};
 use crate::status::NodeStatus;
 use crate::summaries::Summaries;
@@ -36,9 +36,25 @@ impl Node {
         model: Model,
         mesh: Option<Mesh>,
     ) -> Self {
+        let local_rollouts = tokio::sync::watch::Sender::default().subscribe();
+        Self::start_with_rollouts(platform, config, model, mesh, local_rollouts).await
+    }
+
+    /// For a box that switches its model, and so needs files that the log no longer lists.
+    pub async fn start_with_rollouts(
+        platform: &Platform,
+        config: NodeConfig,
+        model: Model,
+        mesh: Option<Mesh>,
+        local_rollouts: tokio::sync::watch::Receiver<LocalRollouts>,
+    ) -> Self {
         let state = NodeState::start(platform, config, model, mesh.clone()).await;
         if let Some(mesh) = mesh {
-            platform.spawn(require_model_files(mesh, state.files.clone()));
+            platform.spawn(require_model_files(
+                mesh,
+                state.files.clone(),
+                local_rollouts,
+            ));
         }
         Self(Arc::new(state))
     }
@@ -84,7 +100,7 @@ impl Node {
     /// The texts that this box marked, by a header or by registration, and still serves.
     /// Omits those that would reveal one of `hidden_texts`.
     pub fn list_marked_texts(&self, hidden_texts: &[String]) -> Vec<Arc<str>> {
-        let templates = &self.0.templates;
+        let (templates, fingerprint) = (&self.0.templates, &self.0.env.key_space.fingerprint);
         let hidden_ids: Vec<_> = hidden_texts
             .iter()
             .map(|text| templates.derive_whole_text_id(text))
@@ -97,12 +113,17 @@ impl Node {
                 .zip(&hidden_ids)
                 .any(|(hidden, hidden_id)| {
                     joined_text.contains(hidden)
-                        || templates.library().is_marking_of(&id, *hidden_id, hidden)
+                        || templates
+                            .library()
+                            .is_marking_of(&id, fingerprint, *hidden_id, hidden)
                 });
             (!is_hidden).then(|| joined_text.into())
         };
+        // A text has an entry for each model that it was used with.
+        let mut listed_texts = std::collections::BTreeSet::<Arc<str>>::new();
         (templates.library().list_marked_texts().into_iter())
             .filter_map(join_visible_text)
+            .filter(|text: &Arc<str>| listed_texts.insert(text.clone()))
             .collect()
     }
 

@@ -45,6 +45,9 @@ pub struct Policy {
     /// Keep the saved blocks of other fingerprints. On only while a box runs a temporary fallback for
     /// its selected model, because they take a part of the budget. See journal/bugs/L250-*.md.
     pub retains_other_models: bool,
+    /// Evict no block that was saved at the start. On only while a box cannot read its rolled-out
+    /// budget, because a full cache then takes no new block. See journal/bugs/L515-*.md.
+    pub suspends_eviction: bool,
 }
 
 impl Default for Policy {
@@ -70,6 +73,7 @@ impl Policy {
         keeps_decoded_blocks: true,
         reuses_pasted_templates: false,
         retains_other_models: false,
+        suspends_eviction: false,
     };
     pub const LOCAL_PRECOMPUTE: Self = Self {
         precomputes_published: true,
@@ -98,6 +102,7 @@ impl Policy {
         keeps_decoded_blocks: true,
         reuses_pasted_templates: false,
         retains_other_models: false,
+        suspends_eviction: false,
     };
     pub const NO_REPLICATION: Self = Self {
         precomputes_published: false,

@@ -121,6 +121,7 @@ impl NodeState {
             true => Store::open_retaining_other_models(platform, store_config).await,
             false => Store::open(platform, store_config).await,
         };
+        store.set_eviction_suspended(policy.suspends_eviction);
         let salt = store.load_private_salt().await;
         let legacy_keys =
             LegacyKeys::new(&key_pair, store.list_blocks().iter().map(|block| block.id));

@@ -27,12 +27,13 @@ pub(crate) async fn follow_free_space(store: &Arc<StoreState>) {
 }
 
 /// Returns `false` if the disk does not know its free space.
-async fn update_budget(store: &StoreState) -> bool {
+pub(crate) async fn update_budget(store: &StoreState) -> bool {
     let result = store.platform.disk.count_free_bytes(BLOCK_DIRECTORY).await;
     let index = store.index.lock();
     if let Ok(Some(free_bytes)) = result {
         let usable_bytes = free_bytes.saturating_add(index.count_occupied_bytes());
         let limit_bytes = usable_bytes - MAX_RESERVE_BYTES.min(usable_bytes / 4);
+        (store.space_limit_bytes).store(limit_bytes, Ordering::Relaxed);
         (store.budget_bytes).store(
             limit_bytes.min(store.get_own_budget_bytes()),
             Ordering::Relaxed,

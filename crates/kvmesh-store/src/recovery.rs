@@ -84,6 +84,7 @@ async fn index_files(store: &Arc<StoreState>, files: Vec<FileEntry>) {
             index.insert_staged(block);
         }
     }
+    (store.has_opened_with_blocks).store(!kept_ids.is_empty(), Ordering::Relaxed);
     store.index.lock().finish_recovery();
     follow_free_space(store).await;
     if kept_ids.iter().any(|id| id.scope == Scope::Private) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::io;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::TryFutureExt;
@@ -46,6 +46,10 @@ pub(crate) struct StoreState {
     pub retained_bytes: Option<AtomicU64>,
     /// That of [`Self::get_own_budget_bytes`], or less on a small or full disk.
     pub budget_bytes: AtomicU64,
+    /// What the disk has room for, whatever the budget.
+    pub space_limit_bytes: AtomicU64,
+    pub is_eviction_suspended: AtomicBool,
+    pub has_opened_with_blocks: AtomicBool,
     pub budget_exceeded: Notify,
     /// Changes when a read finds a shared block damaged.
     pub damage: watch::Sender<()>,
@@ -76,6 +80,9 @@ impl StoreState {
             platform: platform.clone(),
             retained_bytes: None,
             budget_bytes: config.budget_bytes.into(),
+            space_limit_bytes: u64::MAX.into(),
+            is_eviction_suspended: false.into(),
+            has_opened_with_blocks: false.into(),
             budget_exceeded: Notify::new(),
             damage: watch::Sender::default(),
             config,

@@ -21,7 +21,7 @@ use crate::format::count_block_file_bytes;
 use crate::legacy::LegacyBlock;
 use crate::state::{ReadError, StoreState};
 use crate::suspension::retry_suspended_blocks;
-use crate::{StoreChange, StoreConfig, StoreError, StoredBlock, recovery};
+use crate::{StoreChange, StoreConfig, StoreError, StoredBlock, free_space, recovery};
 
 #[derive(Clone)]
 pub struct Store(Arc<StoreState>);
@@ -161,6 +161,27 @@ impl Store {
     /// Whether blocks of other models take a part of the budget.
     pub fn has_retained_blocks(&self) -> bool {
         self.0.get_own_budget_bytes() < self.0.config.budget_bytes
+    }
+
+    /// Follows the disk's free space now instead of within seconds.
+    pub async fn update_budget(&self) {
+        free_space::update_budget(&self.0).await;
+    }
+
+    /// For an owner that does not know its true budget. See [`Self::get_suspended_eviction_limit`].
+    pub fn set_eviction_suspended(&self, is_suspended: bool) {
+        (self.0.is_eviction_suspended).store(is_suspended, Ordering::Relaxed);
+    }
+
+    /// While eviction is suspended and the store has opened with blocks, returns what the disk has
+    /// room for. The owner then removes blocks only to keep that limit, and refuses new ones instead.
+    pub fn get_suspended_eviction_limit(&self) -> Option<u64> {
+        let flags = [
+            &self.0.is_eviction_suspended,
+            &self.0.has_opened_with_blocks,
+        ];
+        (flags.iter().all(|flag| flag.load(Ordering::Relaxed)))
+            .then(|| self.0.space_limit_bytes.load(Ordering::Relaxed))
     }
 
     /// What the indexed blocks may use beside undeleted files. Those count up to a quarter of the

@@ -63,6 +63,8 @@ pub struct Client {
     pub url: String,
     /// The API key, the owner's token or the operator's.
     pub token: Option<String>,
+    /// See [`Endpoint::start_id`]. Only for the local box.
+    pub start_id: Option<u32>,
     /// The enrolled key that has signed the certificate. `None` without TLS.
     pub box_id: Option<NodeId>,
     /// If set, a gateway of another zone answers the operator's requests.
@@ -125,7 +127,10 @@ impl ClientOptions {
         }
         let endpoint =
             Endpoint::load(&data_directory).context("the box is still starting; try again")?;
-        Ok(Client::new(&endpoint.url, Some(endpoint.owner_token)))
+        Ok(Client {
+            start_id: Some(endpoint.start_id),
+            ..Client::new(&endpoint.url, Some(endpoint.owner_token))
+        })
     }
 }
 
@@ -143,6 +148,7 @@ impl Client {
         Self {
             url: url.trim_end_matches('/').to_owned(),
             token,
+            start_id: None,
             box_id: None,
             route: None,
             agent: Agent::with_parts(config, connectors, DefaultResolver::default()),

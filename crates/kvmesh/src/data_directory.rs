@@ -116,6 +116,9 @@ pub struct Endpoint {
     pub pid: u32,
     /// Proves that a client can read the data directory. It changes at every start.
     pub owner_token: String,
+    /// Random. A restart for a rollout changes it, but neither `pid` nor `owner_token`.
+    #[serde(default)]
+    pub start_id: u32,
     /// As they were when the server started. A split model has several.
     #[serde(default)]
     pub model_files: Vec<ModelFile>,

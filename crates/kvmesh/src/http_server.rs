@@ -6,7 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::serve::Listener;
+use axum::http::header::{CONNECTION, HeaderValue};
+use futures::TryFutureExt;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -16,10 +17,10 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
-use tokio_util::sync::CancellationToken;
 
 use crate::api::create_plain_refusal_router;
 use crate::config::HttpConfig;
+use crate::connection_gate::ConnectionGate;
 use crate::http_socket::{HttpSocket, enable_reset_on_close, wait_for_hangup};
 
 /// A further connection replaces an idle one, or waits in the kernel's backlog.
@@ -39,8 +40,7 @@ pub struct HttpServer {
     pub router: Router,
     pub tls_acceptor: TlsAcceptor,
     pub config: HttpConfig,
-    /// Leaves new connections in the kernel's backlog, and closes the others after their responses.
-    pub drain: CancellationToken,
+    pub gate: ConnectionGate,
 }
 
 trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
@@ -73,16 +73,13 @@ impl HttpServer {
     }
 }
 
-/// Resolves when [`HttpServer::drain`] has closed the last connection.
+/// Never resolves.
 pub async fn serve_connections(mut listener: TcpListener, server: HttpServer) {
     let server = Arc::new(server);
     let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
     let eviction = Arc::new(Notify::new());
-    while let Some((stream, _)) = (server
-        .drain
-        .run_until_cancelled(Listener::accept(&mut listener)))
-    .await
-    {
+    loop {
+        let (stream, guard) = server.gate.accept_connection(&mut listener).await;
         let permit = loop {
             if permits.available_permits() == 0 {
                 eviction.notify_one();
@@ -96,10 +93,9 @@ pub async fn serve_connections(mut listener: TcpListener, server: HttpServer) {
             if let Err(error) = connection.await {
                 tracing::debug!("HTTP connection: {error}");
             }
-            drop(permit);
+            drop((permit, guard));
         });
     }
-    let _ = permits.acquire_many(MAX_CONNECTION_COUNT as u32).await;
 }
 
 async fn serve_connection(
@@ -110,11 +106,7 @@ async fn serve_connection(
     // Without TCP_NODELAY, the first token can wait 40 ms for the ACK of the response header.
     let _ = stream.set_nodelay(true);
     let request_arrival = Notify::new();
-    let mut eviction = std::pin::pin!(wait_for_eviction(
-        &eviction,
-        &request_arrival,
-        &server.drain
-    ));
+    let mut eviction = std::pin::pin!(wait_for_eviction(&eviction, &request_arrival));
     let (socket, router) = tokio::select! {
         biased;
         result = timeout(HEADER_TIMEOUT, server.open_stream(&stream)) => result??,
@@ -127,7 +119,12 @@ async fn serve_connection(
         if request.version() == hyper::Version::HTTP_10 {
             enable_reset_on_close(&stream);
         }
-        router.call(request)
+        router.call(request).map_ok(|mut response| {
+            if !server.gate.allows_keep_alive() {
+                (response.headers_mut()).insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            response
+        })
     });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
@@ -153,12 +150,11 @@ async fn serve_connection(
 }
 
 /// `Notify` wakes its oldest waiter, which is the least recently used connection.
-async fn wait_for_eviction(eviction: &Notify, request_arrival: &Notify, drain: &CancellationToken) {
+async fn wait_for_eviction(eviction: &Notify, request_arrival: &Notify) {
     let _ = timeout(FIRST_REQUEST_TIMEOUT, request_arrival.notified()).await;
     loop {
         tokio::select! {
             biased;
-            () = drain.cancelled() => return,
             () = request_arrival.notified() => {}
             () = eviction.notified() => return,
         }
@@ -179,7 +175,7 @@ mod tests {
         let config = HttpConfig::default();
         let certificate = ServerCertificate::derive(&KeyPair::from_seed([1; 32]), &config);
         HttpServer {
-            drain: CancellationToken::new(),
+            gate: ConnectionGate::default(),
             router,
             tls_acceptor: certificate.unwrap().acceptor,
             config,

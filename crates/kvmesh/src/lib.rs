@@ -9,6 +9,7 @@ mod clock;
 mod commands;
 pub mod config;
 mod config_options;
+mod connection_gate;
 pub mod data_directory;
 pub mod file_upload;
 mod home_directory;

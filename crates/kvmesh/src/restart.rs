@@ -44,9 +44,14 @@ impl Restarter {
     }
 }
 
+/// Whether [`Restarter::replace_process`] has started this process.
+pub fn is_replacement_process() -> bool {
+    std::env::var_os(LISTENER_VARIABLE).is_some()
+}
+
 /// Returns the previous process's socket, unless the configuration now has another `address`.
 pub fn take_inherited_listener(address: SocketAddr) -> Option<TcpListener> {
-    std::env::var_os(LISTENER_VARIABLE)?;
+    is_replacement_process().then_some(())?;
     let listener = std::net::TcpListener::from(io::stdin().as_fd().try_clone_to_owned().ok()?);
     rustix::stdio::dup2_stdin(File::open("/dev/null").ok()?).ok()?;
     let bound_address = listener.local_addr().ok()?;

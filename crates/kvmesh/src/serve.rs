@@ -7,14 +7,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use clap::Args;
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_engine::Model;
+use kvmesh_log::rollouts::RolloutKind;
 use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig, load_view};
 use kvmesh_net::neighbors::{NeighborConfig, Neighbors};
+use kvmesh_node::rollouts::{LocalRollouts, RolloutView};
 use kvmesh_node::{Node, NodeConfig, Policy};
 use kvmesh_platform::os::{
     DEFAULT_MAX_FILE_BYTES, OsConfig, create_platform_with_file_limit, open_disk,
@@ -24,17 +26,20 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::flag::register_conditional_shutdown;
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio_util::sync::CancellationToken;
+use tokio::sync::watch;
 
 use crate::api;
 use crate::config::{Config, StateFormat, parse_join_address};
 use crate::config_options::ConfigOptions;
+use crate::connection_gate::ConnectionGate;
 use crate::data_directory::{DirectoryLock, Endpoint, ModelFile, OPERATOR_PATH};
 use crate::http_server::{HttpServer, serve_connections};
 use crate::operator::{enrol_from_image, load_join_addresses};
-use crate::restart::{Restarter, take_inherited_listener};
+use crate::restart::{Restarter, is_replacement_process, take_inherited_listener};
 use crate::rollout::status::SharedStatus;
-use crate::rollout::{Driver, Startup};
+use crate::rollout::{
+    Driver, NodeHost, OsMachine, Startup, Switch, refuse_prompts, wait_for_switch,
+};
 use crate::state_format::load_default_state_format;
 use crate::status::derive_non_sharing_fingerprint;
 use crate::terminal::Output;
@@ -43,10 +48,6 @@ use crate::tls::ServerCertificate;
 /// The key of a box that is not enrolled. It salts the keys of private blocks.
 const LOCAL_KEY_PATH: &str = "state/local-key.v1";
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(20);
-/// A box whose requests overlap for this long stops accepting them, so that a rollback still applies.
-const GAP_TIMEOUT: Duration = Duration::from_secs(900);
-/// For the answers that are running then.
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(900);
 const START_ATTEMPT_COUNT: u32 = 3;
 const START_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Between the reads of an identity or of records that were unreadable at the start.
@@ -156,30 +157,31 @@ pub async fn run_server(
         *(config.model.state_format).get_or_insert(default_state_format.unwrap_or_default());
     let operator = credentials.as_ref().map(Credentials::operator);
     let assumed_format = (!is_format_known).then_some(state_format);
-    let program_path = restarter.program_path.clone();
-    let mut startup = Startup::new(
+    let machine = OsMachine::new(
         config.clone(),
-        operator,
-        assumed_format,
-        program_path.clone(),
-    )
-    .await;
+        restarter.program_path.clone(),
+        Box::new(move || options.clone().into_config()),
+    );
+    let mut startup = Startup::new(machine, config.clone(), operator, assumed_format).await;
+    let switch = Switch::read_variable();
     // Other boxes may be waiting for this one's vote, so the mesh does not wait for the model.
     // A first start does, because a changed fingerprint is a record that every box must receive.
     let previous_endpoint = Endpoint::load_with_timeout(&config.data_directory)
         .await
         .ok();
     let previous_port = (previous_endpoint.as_ref()).map(|endpoint| endpoint.address.port());
-    let (services, (model, config)) = match previous_endpoint
-        .and_then(|endpoint| endpoint.fingerprint)
-    {
+    let previous_fingerprint =
+        (previous_endpoint.as_ref()).and_then(|endpoint| endpoint.fingerprint);
+    let (services, (model, config)) = match previous_fingerprint {
         Some(fingerprint) => {
             let services = Services::start(&config, fingerprint, credentials).await?;
             services.restore_nearby_peers(&config).await;
-            (services, startup.load_model().await?)
+            let read_view = |kind| RolloutView::read(services.mesh.as_ref()?, kind);
+            let result = startup.load_model(switch, read_view).await?;
+            (services, result)
         }
         None => {
-            let (model, config) = startup.load_model().await?;
+            let (model, config) = startup.load_model(switch, |_| None).await?;
             let services = Services::start(&config, model.info.fingerprint, credentials).await?;
             (services, (model, config))
         }
@@ -192,8 +194,15 @@ pub async fn run_server(
     let mut terminate_signal = signal(SignalKind::terminate())?;
     let mut interrupt_signal = signal(SignalKind::interrupt())?;
     is_loading.store(false, Ordering::SeqCst);
+    let local_rollouts = watch::Sender::new(startup.get_local_rollouts());
     let (node, platform) = services
-        .start_node(&config, model, startup.is_fallback(), customization)
+        .start_node(
+            &config,
+            model,
+            &startup,
+            local_rollouts.subscribe(),
+            customization,
+        )
         .await;
     let lacks_mesh = expects_mesh && node.mesh().is_none();
     if lacks_mesh && !(platform.disk.list_unreadable_directories()).contains("records") {
@@ -203,15 +212,22 @@ pub async fn run_server(
         mesh.set_isolation_timeout(Duration::from_secs(timeout_s));
     }
 
-    let endpoint = create_endpoint(
+    let mut endpoint = create_endpoint(
         &config,
         listener.local_addr()?,
         // An assumed format must not become the default of a box that has blocks of another one.
         default_state_format.or((!node.store().has_retained_blocks()).then(StateFormat::default)),
         node.model_info().fingerprint,
     );
+    if startup.load_error.is_some() {
+        endpoint.fingerprint = previous_fingerprint;
+    }
+    // A local command may have read the token, and be waiting in the inherited socket.
+    if let Some(previous) = previous_endpoint.filter(|_| is_replacement_process()) {
+        endpoint.owner_token = previous.owner_token;
+    }
     let (shutdown, rollout_status) = (api::Shutdown::default(), SharedStatus::default());
-    let router = api::create_router_with_rollouts(
+    let mut router = api::create_router_with_rollouts(
         node.clone(),
         platform.clone(),
         &config,
@@ -219,23 +235,12 @@ pub async fn run_server(
         rollout_status.clone(),
     )
     .await;
+    if startup.load_error.is_some() {
+        router = refuse_prompts(router);
+    }
     startup.commit_attempt().await;
-    let check_restart = Box::new(move || {
-        ensure!(
-            program_path.is_file(),
-            "the program {} no longer exists",
-            program_path.display()
-        );
-        options.clone().into_config().map(drop)
-    });
-    let mut rollout_driver = Driver::new(
-        startup,
-        node.clone(),
-        platform.disk,
-        rollout_status,
-        shutdown.clone(),
-        check_restart,
-    );
+    let host = NodeHost::new(node.clone(), shutdown.clone(), local_rollouts);
+    let rollout_driver = Driver::new(startup, host);
     if let Err(error) = endpoint.save(&config.data_directory).await {
         tracing::warn!(
             "cannot write the endpoint file, so local commands will not find this server: {error}"
@@ -251,30 +256,20 @@ pub async fn run_server(
             "",
         )?;
     }
-    let drain = CancellationToken::new();
+    let gate = ConnectionGate::default();
     let server = HttpServer {
         router: shutdown.wrap_router(router.merge(tls_router)),
         tls_acceptor: certificate.acceptor,
         config: config.http.clone(),
-        drain: drain.clone(),
+        gate: gate.clone(),
     };
     let serve_until_switch = async {
-        let mut connections = std::pin::pin!(serve_connections(listener, server));
-        let wait_for_restart = async {
-            let switch = rollout_driver.wait_for_switch().await;
-            // A drain would make a short prompt wait for a long answer that it could interrupt.
-            tracing::info!("waiting for a gap between requests");
-            let _ = tokio::time::timeout(GAP_TIMEOUT, shutdown.wait_for_gap()).await;
-            switch
-        };
-        let switch = tokio::select! {
+        let (switch, _hold) = tokio::select! {
             biased;
-            switch = wait_for_restart => switch,
-            () = &mut connections => unreachable!("the connections end only after a drain"),
+            result = wait_for_switch(rollout_driver, rollout_status, &gate) => result,
+            () = serve_connections(listener, server) => unreachable!("it never resolves"),
         };
         tracing::info!("restarting for {}", switch.describe_purpose());
-        drain.cancel();
-        let _ = tokio::time::timeout(DRAIN_TIMEOUT, connections).await;
         switch
     };
     let (mut should_restart, mut next_switch) = (false, None);
@@ -339,7 +334,7 @@ async fn update_operator_file(disk: &dyn Disk, credentials: &Credentials) -> std
 
 /// Keeps a brief disk error from costing a restart.
 pub(crate) async fn retry_at_start<T, E>(
-    operation: impl AsyncFn() -> Result<T, E>,
+    mut operation: impl AsyncFnMut() -> Result<T, E>,
 ) -> Result<T, E> {
     for _ in 1..START_ATTEMPT_COUNT {
         if let Ok(value) = operation().await {
@@ -451,7 +446,8 @@ impl Services {
         self,
         config: &Config,
         model: Model,
-        is_fallback: bool,
+        startup: &Startup<OsMachine>,
+        local_rollouts: watch::Receiver<LocalRollouts>,
         customization: Customization,
     ) -> (Node, Platform) {
         let Self {
@@ -462,12 +458,16 @@ impl Services {
         } = self;
         let max_state_bytes = (BLOCK_TOKENS * model.info.uncoded_state_bytes_per_token) as u64;
         max_file_bytes.fetch_max(max_state_bytes + BLOCK_FILE_MARGIN_BYTES, Ordering::Relaxed);
-        if let Some(mesh) = mesh.as_ref().filter(|_| config.mesh.sharing) {
+        let has_model = startup.load_error.is_none();
+        if let Some(mesh) = mesh.as_ref().filter(|_| config.mesh.sharing && has_model) {
             mesh.set_fingerprint(model.info.fingerprint);
         }
         let mut node_config = NodeConfig {
             key_pair,
-            policy: select_policy(config),
+            policy: match has_model {
+                true => select_policy(config),
+                false => Policy::LOCAL_ONLY,
+            },
             cache_budget_bytes: config.cache.budget_bytes,
             queue_capacity: config.http.queue_capacity,
             neighbors: NeighborConfig {
@@ -478,11 +478,13 @@ impl Services {
         };
         node_config.policy.reuses_pasted_templates |=
             config.cache.reuse_pasted_templates || mesh.is_none();
-        node_config.policy.retains_other_models = is_fallback;
+        node_config.policy.retains_other_models = startup.is_fallback();
+        node_config.policy.suspends_eviction = !startup.knows_selection(RolloutKind::Config);
         if let Some(configure_node) = customization.configure_node {
             configure_node(&mut node_config, &platform, mesh.as_ref());
         }
-        let node = Node::start(&platform, node_config, model, mesh).await;
+        let node =
+            Node::start_with_rollouts(&platform, node_config, model, mesh, local_rollouts).await;
         if let Some(on_start) = customization.on_start {
             on_start(&node, &platform);
         }
@@ -549,5 +551,6 @@ fn create_endpoint(
         default_state_format,
         fingerprint: Some(fingerprint),
         owner_token: hex::encode(rand::random::<[u8; 32]>()),
+        start_id: rand::random(),
     }
 }

@@ -30,9 +30,13 @@ use tokio_util::sync::CancellationToken;
 
 use crate::environment::Environment;
 use chunk::{CHUNK_BYTES, ChunkEncoder, VerifiedChunk, count_chunks, verify_chunk};
+use storage::Space;
 
 /// Of each radio channel, for the chunks of all boxes that share it.
 pub const DEFAULT_AIRTIME_SHARE: f64 = 0.1;
+/// For the cache to make room for the next chunk.
+const EVICTION_TIMEOUT: Duration = Duration::from_secs(20);
+const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -141,6 +145,12 @@ impl Files {
     /// Sets the files that this box obtains, keeps intact and serves, and deletes all others.
     /// Each has its airtime share, from 0, which downloads nothing, to 1.
     pub fn set_required_files(&self, airtime_shares: BTreeMap<FileId, f64>) {
+        self.set_transfers(airtime_shares);
+        self.0.deletion_wakeup.notify_one();
+    }
+
+    /// Like [`Self::set_required_files`], but deletes nothing.
+    pub(crate) fn set_transfers(&self, airtime_shares: BTreeMap<FileId, f64>) {
         let mut transfers = self.0.transfers.lock();
         let is_obsolete =
             |_: &_, transfer: &mut Arc<Transfer>| !airtime_shares.contains_key(&transfer.id);
@@ -166,7 +176,6 @@ impl Files {
             let share = if share > 0.0 { share.min(1.0) } else { 0.0 };
             (transfer.airtime_share).send_if_modified(|old| std::mem::replace(old, share) != share);
         }
-        self.0.deletion_wakeup.notify_one();
     }
 
     /// Returns `None` unless the file is required.
@@ -243,10 +252,18 @@ impl Distributor {
     }
 
     async fn check_space(&self, transfer: &Transfer) -> Result<(), AddError> {
-        let cache_bytes = self.env.store.get_used_bytes();
-        match storage::count_missing_bytes(&*self.disk, &transfer.id, cache_bytes).await? {
-            0 => Ok(()),
-            missing_bytes => Err(AddError::NoSpace { missing_bytes }),
+        let (store, deadline) = (&self.env.store, Instant::now() + EVICTION_TIMEOUT);
+        loop {
+            let space = storage::measure_space(&*self.disk, &transfer.id, store.get_used_bytes());
+            match space.await? {
+                Space::Sufficient => return Ok(()),
+                // A copy can fill the disk faster than the store notices by itself.
+                Space::Evictable { .. } if Instant::now() < deadline => store.update_budget().await,
+                Space::Evictable { missing_bytes } | Space::Insufficient { missing_bytes } => {
+                    return Err(AddError::NoSpace { missing_bytes });
+                }
+            }
+            tokio::time::sleep(EVICTION_POLL_INTERVAL).await;
         }
     }
 

@@ -61,23 +61,34 @@ async fn get_stored_bytes(disk: &dyn Disk, id: &FileId) -> io::Result<u64> {
     Ok(entry.map_or(0, |entry| entry.size_bytes))
 }
 
-/// Returns how much space the rest of the file lacks, if all `cache_bytes` were evicted.
-pub async fn count_missing_bytes(
-    disk: &dyn Disk,
-    id: &FileId,
-    cache_bytes: u64,
-) -> io::Result<u64> {
+pub enum Space {
+    Sufficient,
+    /// The next write must wait until the cache has shrunk.
+    Evictable {
+        missing_bytes: u64,
+    },
+    /// The rest of the file would not fit with an empty cache either.
+    Insufficient {
+        missing_bytes: u64,
+    },
+}
+
+pub async fn measure_space(disk: &dyn Disk, id: &FileId, cache_bytes: u64) -> io::Result<Space> {
     let Some(free_bytes) = disk.count_free_bytes(FILE_DIRECTORY).await? else {
-        return Ok(0);
+        return Ok(Space::Sufficient);
     };
     let remaining_bytes = (id.size_bytes).saturating_sub(get_stored_bytes(disk, id).await?);
-    if remaining_bytes == 0 {
-        return Ok(0);
-    }
     let usable_bytes = free_bytes.saturating_add(cache_bytes);
     let missing_bytes =
         (remaining_bytes.saturating_add(MAX_RESERVE_BYTES)).saturating_sub(usable_bytes);
-    Ok(missing_bytes.max(MIN_FREE_BYTES.saturating_sub(free_bytes)))
+    Ok(
+        match (missing_bytes, MIN_FREE_BYTES.saturating_sub(free_bytes)) {
+            _ if remaining_bytes == 0 => Space::Sufficient,
+            (0, 0) => Space::Sufficient,
+            (0, missing_bytes) => Space::Evictable { missing_bytes },
+            _ => Space::Insufficient { missing_bytes },
+        },
+    )
 }
 
 /// Deletes only names that this module creates.

@@ -51,9 +51,16 @@ impl Evictor {
             needs_delta: false,
         };
         let sizes = (offered_blocks.iter()).map(|block| self.env.store.compute_size_bytes(block));
-        let budget_bytes = self.env.store.get_eviction_budget_bytes();
+        let mut budget_bytes = self.env.store.get_eviction_budget_bytes();
         if self.env.store.get_used_bytes() + sizes.sum::<u64>() <= budget_bytes {
             return plan;
+        }
+        if let Some(limit_bytes) = self.env.store.get_suspended_eviction_limit() {
+            if !offered_blocks.is_empty() || self.env.store.get_used_bytes() <= limit_bytes {
+                plan.admitted_keys.clear();
+                return plan;
+            }
+            budget_bytes = limit_bytes;
         }
         let mut blocks = self.rank_blocks(offered_blocks);
         let usage_table = self.cache.lock_usage();

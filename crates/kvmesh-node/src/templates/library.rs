@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use kvmesh_core::attestation::Certificate;
 use kvmesh_core::codec::deserialize_trailing_field;
-use kvmesh_core::digest::Digest;
+use kvmesh_core::digest::{Digest, Fingerprint};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
 use kvmesh_core::template::{TemplateId, TemplateText, TemplateVersion};
@@ -98,6 +98,8 @@ struct State {
     unsaved_mark_ids: BTreeSet<TemplateId>,
     /// The files that are not read yet. `None` until the directory is listed.
     unread_ids: Option<BTreeSet<TemplateId>>,
+    /// The withdrawals while files are unread. Only its text identifies an entry of another fingerprint.
+    unmatched_withdrawals: BTreeMap<TemplateId, (Fingerprint, String)>,
     subscriber: Option<mpsc::UnboundedSender<TemplateId>>,
 }
 
@@ -207,24 +209,23 @@ impl Library {
         (self.state.lock().entries.get(id)).is_some_and(|entry| entry.is_marked_here)
     }
 
-    /// Whether the entry `id` stems from `whole_text`, whose base may have been edited since.
+    /// Whether the entry `id` stems from `whole_text`, whose base may have been edited since. IDs
+    /// identify it only if the entry is of the current `fingerprint`.
     pub fn is_marking_of(
         &self,
         id: &TemplateId,
+        fingerprint: &Fingerprint,
         whole_text_id: TemplateId,
         whole_text: &str,
     ) -> bool {
         (self.state.lock().entries.get(id)).is_some_and(|entry| {
-            match (entry.whole_text_id, &entry.text) {
-                (Some(id), _) => id == whole_text_id,
-                (None, Some(text)) => {
-                    text.base_name.is_some()
-                        && whole_text
-                            .strip_suffix(&text.suffix)
-                            .is_some_and(|prefix| !prefix.is_empty())
-                }
-                (None, None) => false,
-            }
+            let matches_text = |text: &Arc<TemplateText>| {
+                (whole_text.strip_suffix(&text.suffix))
+                    .is_some_and(|prefix| prefix.is_empty() == text.base_name.is_none())
+                    && (entry.whole_text_id.is_none() || text.derive_id(fingerprint) != *id)
+            };
+            entry.whole_text_id == Some(whole_text_id)
+                || entry.text.as_ref().is_some_and(matches_text)
         })
     }
 
@@ -253,15 +254,21 @@ impl Library {
     }
 
     /// Withdraws `whole_text` under its current `id`, if it has one, and under the IDs that it had
-    /// before its base was published or edited.
+    /// before its base was published or edited, or with another `fingerprint`.
     pub fn withdraw_text(
         &self,
         id: Option<TemplateId>,
+        fingerprint: &Fingerprint,
         whole_text_id: TemplateId,
         whole_text: &str,
     ) {
+        let mut state = self.state.lock();
+        if (state.unread_ids.as_ref()).is_none_or(|ids| !ids.is_empty()) {
+            (state.unmatched_withdrawals).insert(whole_text_id, (*fingerprint, whole_text.into()));
+        }
+        drop(state);
         let marked_ids = self.list_marked_texts().into_iter().map(|(id, _)| id);
-        (marked_ids.filter(|id| self.is_marking_of(id, whole_text_id, whole_text)))
+        (marked_ids.filter(|id| self.is_marking_of(id, fingerprint, whole_text_id, whole_text)))
             .chain(id)
             .chain([whole_text_id])
             .for_each(|id| self.withdraw_entry(id));
@@ -296,6 +303,12 @@ impl Library {
 
     /// Withdraws the marked texts whose files were unreadable when their whole text was withdrawn.
     fn propagate_withdrawals(&self) {
+        let withdrawals = std::mem::take(&mut self.state.lock().unmatched_withdrawals);
+        for (id, (fingerprint, text)) in withdrawals {
+            if self.is_withdrawn(&id) {
+                self.withdraw_text(None, &fingerprint, id, &text);
+            }
+        }
         let state = self.state.lock();
         let ids: Vec<_> = (state.entries.iter())
             .filter(|(_, entry)| {

@@ -29,9 +29,13 @@ impl Withdrawer {
     pub async fn withdraw_unregistered_texts(self: Arc<Self>) {
         let library = self.templates.library();
         library.wait_until_loaded().await;
-        for (id, text) in library.list_unregistered_texts(&self.templates.list_resident_text_ids())
-        {
+        let resident_ids = self.templates.list_resident_text_ids();
+        for (id, text) in library.list_unregistered_texts(&resident_ids) {
             if let Some((joined_text, _)) = self.templates.join_text(&text) {
+                // The entry is of another fingerprint.
+                if resident_ids.contains(&self.templates.derive_whole_text_id(&joined_text)) {
+                    continue;
+                }
                 self.withdraw_text(&joined_text);
             }
             library.withdraw_entry(id);
@@ -54,6 +58,7 @@ impl Withdrawer {
         });
         self.templates.library().withdraw_text(
             template.as_ref().map(|template| template.version.id),
+            &self.env.key_space.fingerprint,
             self.templates.derive_whole_text_id(text),
             text,
         );

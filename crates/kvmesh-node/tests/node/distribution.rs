@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use kvmesh_core::file::{FILE_DIRECTORY, FileId};
+use kvmesh_log::rollouts::{Rollout, RolloutFile, RolloutKind, Target};
 use kvmesh_node::Policy;
 use kvmesh_node::distribution::chunk::{CHUNK_BYTES, ChunkEncoder};
 use kvmesh_node::distribution::{AddError, DEFAULT_AIRTIME_SHARE, FileState, FileStatus};
@@ -13,7 +14,10 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::Instant;
 
-use crate::harness::{Settings, TestMesh, create_marked_request, create_text, sleep_seconds};
+use crate::harness::{
+    Settings, TestMesh, create_marked_request, create_operator, create_request, create_text,
+    sleep_seconds,
+};
 
 /// The link model's class of blocks and chunks, with the classifier of [`TestFile::add_to_mesh`].
 const TRANSFER_CLASS: usize = 1;
@@ -455,5 +459,69 @@ fn cache_shrinks_to_make_space_for_a_file() {
         file.wait_until_complete(&mesh, [0]).await;
         sleep_seconds(20).await;
         assert!(store.get_budget_bytes() < budget_bytes - 25_000_000);
+    });
+}
+
+#[test]
+fn fast_copy_waits_for_the_eviction_of_a_full_cache() {
+    run_simulation(async {
+        let settings = Settings {
+            policy: Policy::LOCAL_ONLY,
+            is_compact: false,
+            cache_budget_bytes: 1 << 30,
+            ..Settings::default()
+        };
+        let (mesh, file) = (TestMesh::start(1, settings).await, TestFile::new(300_000));
+        let (store, mut index) = (mesh.nodes[0].store(), 0);
+        while store.get_used_bytes() < MAX_RESERVE_BYTES + 1_000_000 {
+            index += 1;
+            let text = create_text(&index.to_string(), 2000);
+            mesh.ask_unchecked(0, create_request(&text, 0)).await;
+            sleep_seconds(5).await;
+        }
+        // As after a copy that has taken the reserve since the store's last check.
+        (mesh.network.get_disk(0)).set_reported_size(store.get_used_bytes() + 2_000_000);
+        file.add_to_mesh(&mesh, 1.0).await;
+        file.wait_until_complete(&mesh, [0]).await;
+    });
+}
+
+#[test]
+fn log_that_has_lost_an_entry_deletes_no_download_until_it_is_current() {
+    run_simulation(async {
+        let mut mesh = TestMesh::start(5, Settings::default()).await;
+        let (disk, files) = (
+            mesh.network.get_disk(4),
+            [1000, 2000, 3000].map(TestFile::new),
+        );
+        let publish_file = async |mesh: &TestMesh, file: &TestFile| {
+            let (name, id) = ("model".to_owned(), file.id);
+            let target = Target {
+                files: vec![RolloutFile { name, id }],
+                ..Target::default()
+            };
+            let rollout = Rollout::new(id.size_bytes, target, Target::default());
+            let operator = create_operator();
+            let result = operator.publish_rollout(mesh.get_mesh(0), RolloutKind::Model, rollout);
+            result.await.unwrap();
+            sleep_seconds(60).await;
+        };
+        publish_file(&mesh, &files[0]).await;
+        let old_records = disk.copy_files("records/");
+        publish_file(&mesh, &files[1]).await;
+        (mesh.nodes[4].files().add_content(&files[1].content).await).unwrap();
+        (0..5).for_each(|index| mesh.network.kill_node(index));
+        disk.delete_files("records/");
+        for (path, content) in old_records {
+            disk.set_file(&path, content);
+        }
+        for index in (0..5).rev() {
+            mesh.start_node_again(index).await;
+            sleep_seconds(60).await;
+        }
+        let path = files[1].id.get_path();
+        assert!(disk.get_file(&path).is_some());
+        publish_file(&mesh, &files[2]).await;
+        assert_eq!(disk.get_file(&path), None);
     });
 }

@@ -207,3 +207,32 @@ fn text_whose_registration_ended_between_two_starts_is_withdrawn() {
         );
     });
 }
+
+#[test]
+fn withdrawal_also_removes_the_text_that_another_model_has_marked() {
+    for is_unreadable in [false, true] {
+        run_simulation(async {
+            let mut mesh = TestMesh::start(1, Settings::default()).await;
+            let texts = ["kept", "withdrawn"].map(|name| create_text(name, 300));
+            mesh.nodes[0].set_resident_templates(&texts[..1]).unwrap();
+            mesh.ask(0, create_request(&texts[0], 0)).await;
+            mesh.ask(0, create_marked_request(&texts[1])).await;
+            sleep_seconds(60).await;
+            let disk = mesh.network.get_disk(0);
+            disk.set_read_fault("templates/", is_unreadable.then_some(ReadFault::Error));
+            mesh.settings.engine.model_version += 1;
+            mesh.restart_node(0).await;
+            mesh.nodes[0].set_resident_templates(&texts[..1]).unwrap();
+            sleep_seconds(10).await;
+            mesh.nodes[0].withdraw_text(&texts[1]);
+            disk.set_read_fault("templates/", None);
+            sleep_seconds(20).await;
+            mesh.restart_node(0).await;
+            sleep_seconds(10).await;
+            assert_eq!(
+                mesh.nodes[0].list_marked_texts(&[]),
+                [texts[0].as_str().into()]
+            );
+        });
+    }
+}

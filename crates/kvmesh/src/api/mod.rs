@@ -50,7 +50,7 @@ use crate::status::site::SiteViewer;
 use crate::status::{Reporter, answer_status_requests};
 use access::AccessPolicy;
 use admission::Admission;
-use error::ApiError;
+pub(crate) use error::ApiError;
 use recording::Recorder;
 pub use recording::parse_recording;
 pub(crate) use records::MIN_CHAT_TOKENS;

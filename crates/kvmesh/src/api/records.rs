@@ -64,7 +64,8 @@ async fn preview_edit(
     let tokens = encode_text(&request.new_text)?;
     let model = server.node.model_info();
     check_context(tokens.len(), model).map_err(|error| ApiError::bad_request(error.to_string()))?;
-    if request.name.as_ref() == Some(&model.name) {
+    // A rollout can give the model the name of a template, which must stay editable.
+    if request.name.as_ref() == Some(&model.name) && request.old_text.is_none() {
         return Err(ApiError::bad_request(format!(
             "{:?} is the name of the model; pass another --name",
             model.name

@@ -12,7 +12,6 @@ use axum::response::{IntoResponse, Response};
 use axum::{Router, middleware};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -42,8 +41,6 @@ pub struct Shutdown {
 struct Activity {
     open_count: usize,
     end_time: Instant,
-    /// Notified when `open_count` falls to 0.
-    gap: Arc<Notify>,
 }
 
 impl Default for Activity {
@@ -51,7 +48,6 @@ impl Default for Activity {
         Self {
             open_count: 0,
             end_time: Instant::now(),
-            gap: Arc::default(),
         }
     }
 }
@@ -70,9 +66,6 @@ impl Drop for ActivityGuard {
         let mut activity = self.0.lock();
         activity.open_count -= 1;
         activity.end_time = Instant::now();
-        if activity.open_count == 0 {
-            activity.gap.notify_waiters();
-        }
     }
 }
 
@@ -89,17 +82,6 @@ impl Shutdown {
         match activity.open_count {
             0 => activity.end_time.elapsed(),
             _ => Duration::ZERO,
-        }
-    }
-
-    /// Resolves at the next instant without a prompt or a command, however short. Refuses nothing.
-    pub async fn wait_for_gap(&self) {
-        let gap = {
-            let activity = self.activity.lock();
-            (activity.open_count > 0).then(|| activity.gap.clone().notified_owned())
-        };
-        if let Some(gap) = gap {
-            gap.await;
         }
     }
 

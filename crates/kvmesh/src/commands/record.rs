@@ -101,8 +101,7 @@ impl RecordingSession {
         (self.client).exchange_json(RECORDING_PATH, &RecordingRequest::Start { id, duration_s })
     }
 
-    /// Continues after a restart of the box, such as a rollout's. The new process has another owner
-    /// token, and no recording.
+    /// Continues after a restart of the box, such as a rollout's. The new process has no recording.
     fn collect_requests(
         &mut self,
         client_options: &ClientOptions,
@@ -116,7 +115,7 @@ impl RecordingSession {
         if result.is_err()
             && !is_final
             && let Ok(client) = client_options.connect()
-            && client.token != self.client.token
+            && (&client.token, client.start_id) != (&self.client.token, self.client.start_id)
         {
             let previous_client = std::mem::replace(&mut self.client, client);
             result = self.start_recording();

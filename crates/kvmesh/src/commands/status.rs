@@ -29,7 +29,8 @@ pub fn print_status(options: StatusOptions, output: Output) -> anyhow::Result<Ex
         let status = options.viewer_options.poll_building(Duration::MAX)?;
         output.print_result(&status, &format_building(&status))?;
         // Programs that read the problems from the JSON take any other status for a failed poll.
-        let has_problem = !status.problem_groups.is_empty() && !output.is_json;
+        let is_stalled = status.rollouts.iter().any(RolloutProgress::lacks_source);
+        let has_problem = (is_stalled || !status.problem_groups.is_empty()) && !output.is_json;
         return Ok(ExitCode::from(u8::from(has_problem)));
     }
     let client = options.viewer_options.client_options.connect()?;

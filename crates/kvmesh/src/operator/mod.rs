@@ -15,6 +15,7 @@ mod relabel;
 mod replica;
 mod requests;
 mod rollout;
+pub(crate) mod rollout_plan;
 mod session;
 mod site;
 mod template;

@@ -11,9 +11,11 @@ use kvmesh_core::file::FileId;
 use kvmesh_log::rollouts::{
     Rollout, RolloutFile, RolloutKind, Target, get_rollout, read_rollout, sign_rollout,
 };
-use kvmesh_log::{Change, Key};
+use kvmesh_log::templates::TemplateEntries;
+use kvmesh_log::{Change, Key, NameHash};
 use serde_json::json;
 
+use super::rollout_plan::{has_stopped, plan_rollback, plan_rollout};
 use super::session::{ChangeOptions, OperatorSession, is_unconfirmed};
 use crate::clock::get_unix_time_ms;
 use crate::commands::status::push_rollout_rows;
@@ -23,6 +25,8 @@ use crate::model::list_input_files;
 use crate::rollout::health_check::check_in_child;
 use crate::rollout::settings::{SETTING_KEYS, apply_setting, check_key, read_settings};
 use crate::rollout::status::describe_target;
+use crate::status::building::BuildingStatus;
+use crate::status::rollouts::RolloutProgress;
 use crate::terminal::{Output, Rows, run_with_progress, sanitize_text};
 use crate::viewer::ViewerOptions;
 
@@ -224,34 +228,35 @@ fn submit_rollout(
     })
 }
 
+/// `progress` is from [`poll_progress`].
 fn start_rollout(
     session: &OperatorSession,
-    kind: RolloutKind,
-    target: Target,
+    (kind, target): (RolloutKind, Target),
+    progress: Option<&RolloutProgress>,
     options: &RolloutOptions,
 ) -> anyhow::Result<Submission> {
     let question = format!("Roll out {} to every box?", describe_target(kind, &target));
-    let rollout = match get_rollout(&session.register, kind) {
-        Some((_, current)) if current.target == target => current.clone(),
-        Some((_, current)) => {
-            // Most boxes still have what preceded a rollout that has stopped.
-            let has_stopped = current.is_paused || has_too_many_failures(session, kind)?;
-            let previous_target = match has_stopped && current.previous_target != target {
-                true => &current.previous_target,
-                false => &current.target,
-            };
-            Rollout::new(rand::random(), target, previous_target.clone())
-        }
-        None => Rollout::new(rand::random(), target, Target::default()),
-    };
-    let rollout = options.apply_options(rollout);
+    let current = get_rollout(&session.register, kind).map(|(_, rollout)| rollout);
+    let rollout = options.apply_options(plan_rollout(rand::random(), current, progress, target));
     submit_rollout(session, kind, rollout, &question, &options.change_options)
 }
 
-/// In the zone of the command's box.
-fn has_too_many_failures(session: &OperatorSession, kind: RolloutKind) -> anyhow::Result<bool> {
-    let details = session.client.fetch_status()?.rollouts;
-    Ok(details.paused_kinds.contains(&kind))
+/// Returns the progress of the current rollout of `kind` in all zones, if there is one.
+fn poll_progress(
+    session: &OperatorSession,
+    kind: RolloutKind,
+    options: &RolloutOptions,
+) -> anyhow::Result<Option<RolloutProgress>> {
+    let Some((_, current)) = get_rollout(&session.register, kind) else {
+        return Ok(None);
+    };
+    let building = poll_building(&options.change_options.viewer_options)
+        .context("nothing was changed, because the command must know what the boxes run")?;
+    for warning in list_silent_zones(&building) {
+        eprintln!("warning: {}", sanitize_text(&warning));
+    }
+    Ok((building.rollouts.into_iter())
+        .find(|progress| (progress.kind, progress.rollout_id) == (kind, current.id)))
 }
 
 fn roll_out_model(
@@ -279,19 +284,32 @@ fn roll_out_model(
     };
     target.validate(RolloutKind::Model)?;
     let session = OperatorSession::open(&options.change_options, true)?;
+    let name = path.file_stem().unwrap_or_default().to_string_lossy();
+    ensure!(
+        TemplateEntries::new(&session.register, NameHash::compute(&name)).is_empty(),
+        "nothing was changed, because the template {name:?} would hide a model of that name; rename the file"
+    );
     if !skip_check {
         check_model(&config, has_calibration)?;
     }
     eprintln!(
-        "On a box that does not set model.name, clients must then name a template or {:?} as their model.",
-        path.file_stem().unwrap_or_default()
+        "On a box that does not set model.name, clients must then name a template or {name:?} as their model."
     );
-    let result = start_rollout(&session, RolloutKind::Model, target, options);
+    let progress = poll_progress(&session, RolloutKind::Model, options)?;
+    let result = start_rollout(
+        &session,
+        (RolloutKind::Model, target),
+        progress.as_ref(),
+        options,
+    );
     let state = match &result {
         Ok(_) => "confirmed",
         Err(error) if is_unconfirmed(error) => "saved",
         Err(_) => return result,
     };
+    eprintln!(
+        "The rollout is {state}, and needs the following copy. If that is interrupted, repeat the command."
+    );
     for path in &paths {
         upload_file(&session.client, path).with_context(|| {
             format!(
@@ -342,8 +360,9 @@ fn roll_out_settings(
     let session = OperatorSession::open(&options.change_options, true)?;
     let current = get_rollout(&session.register, RolloutKind::Config);
     let mut target = current.map_or_else(Target::default, |(_, rollout)| rollout.target.clone());
+    let progress = poll_progress(&session, RolloutKind::Config, options)?;
     if let Some((entry, rollout)) = current
-        && (rollout.is_paused || has_too_many_failures(&session, RolloutKind::Config)?)
+        && has_stopped(rollout, progress.as_ref())
         && let Some(key) =
             (rollout.list_changed_keys()).find(|key| changes.iter().all(|(other, _)| other != *key))
     {
@@ -363,7 +382,12 @@ fn roll_out_settings(
         current.is_some() || !target.is_empty(),
         "nothing was changed, because no setting has been rolled out"
     );
-    start_rollout(&session, RolloutKind::Config, target, options)
+    start_rollout(
+        &session,
+        (RolloutKind::Config, target),
+        progress.as_ref(),
+        options,
+    )
 }
 
 /// Returns the key, and the value in its canonical form unless it is empty.
@@ -471,35 +495,32 @@ fn roll_back(
         );
     }
     let question = format!("Return every box to {}?", describe_target(kind, &target));
-    let rollout = match target == current.target {
-        true => current,
-        false => Rollout {
-            is_rollback: true,
-            ..Rollout::new(rand::random(), target, current.target)
-        },
-    };
-    let rollout = options.apply_options(rollout);
+    let rollout = options.apply_options(plan_rollback(rand::random(), &current, target));
     submit_rollout(&session, kind, rollout, &question, &options.change_options)
 }
 
-fn print_progress(options: &ViewerOptions, output: Output) -> anyhow::Result<()> {
+fn poll_building(options: &ViewerOptions) -> anyhow::Result<BuildingStatus> {
     // A switch of the box ends its viewers' sessions.
-    let poll_building = || options.poll_building(Duration::MAX);
-    let building = poll_building().or_else(|_| poll_building())?;
+    let poll_once = || options.poll_building(Duration::MAX);
+    poll_once().or_else(|_| poll_once())
+}
+
+fn list_silent_zones(building: &BuildingStatus) -> impl Iterator<Item = String> {
+    let zones = (building.zones.iter()).filter(|zone| zone.box_count.is_none());
+    zones.map(|zone| {
+        format!(
+            "The zone {} does not respond, and is not counted.",
+            zone.name
+        )
+    })
+}
+
+fn print_progress(options: &ViewerOptions, output: Output) -> anyhow::Result<()> {
+    let building = poll_building(options)?;
     let mut rows = Rows::default();
     push_rollout_rows(&mut rows, &building.rollouts);
-    for zone in building
-        .zones
-        .iter()
-        .filter(|zone| zone.box_count.is_none())
-    {
-        rows.push(
-            "Warning",
-            format!(
-                "The zone {} does not respond, and is not counted.",
-                zone.name
-            ),
-        );
+    for warning in list_silent_zones(&building) {
+        rows.push("Warning", warning);
     }
     let text = match building.rollouts.is_empty() {
         true => "Nothing has been rolled out.".to_owned(),

@@ -4,64 +4,92 @@
 
 use std::time::Duration;
 
-use kvmesh_core::identity::PublicKey;
-use kvmesh_platform::os::open_disk;
-use tokio::time::sleep;
+use tokio::time::Instant;
 
 use super::driver::draw_secret_delay;
-use super::startup::{Switch, verify_targets};
-use super::state::{SwitchState, Targets};
-use crate::config::{Config, StateFormat};
-use crate::state_format::load_default_state_format;
+use super::host::{Host, Machine};
+use super::preparation::verify_or_repair_model;
+use super::startup::{Startup, Switch};
+use super::state::get_used_model;
 
-/// After this many returns have found intact files that do not load, the fallback is permanent.
-pub const MAX_RETURN_COUNT: u32 = 5;
 /// A probe may read the whole model, so each failed one doubles the delay, up to 17 minutes.
 const FIRST_PROBE_DELAY: Duration = Duration::from_secs(2);
 const MAX_PROBE_DOUBLINGS: u32 = 9;
+/// Each failed return has cost an outage, and quadruples the first delay, up to 18 hours.
+const MAX_RETURN_DOUBLINGS: u32 = 15;
 
-#[derive(Clone)]
 pub struct Fallback {
-    pub base_config: Config,
-    pub operator: Option<PublicKey>,
-    /// The running targets, if the start did not know the selected ones. They may be the same.
-    pub assumed_targets: Option<Targets>,
-    /// The state format in use, if the start could not read the box's default.
-    pub assumed_format: Option<StateFormat>,
-    /// The consecutive returns that have ended in a fallback again.
-    pub return_count: u32,
+    probe_time: Instant,
+    doubling_count: u32,
+    /// Set once a start would probably run the selection.
+    return_time: Option<Instant>,
 }
 
 impl Fallback {
-    /// Resolves once a start would probably run the selection.
-    pub async fn wait_for_return(self) -> Switch {
-        // Each failed return has cost an outage, and quadruples the delay.
-        let mut doubling_count = self.return_count.saturating_mul(2);
-        loop {
-            let delay = FIRST_PROBE_DELAY * (1 << doubling_count.min(MAX_PROBE_DOUBLINGS));
-            sleep(delay).await;
-            match self.probe_selection().await {
-                Some(true) => break,
-                Some(false) => return std::future::pending().await,
-                None => doubling_count = doubling_count.saturating_add(1),
-            }
+    pub fn new(return_count: u32) -> Self {
+        let doubling_count = return_count.saturating_mul(2).min(MAX_RETURN_DOUBLINGS);
+        Self {
+            probe_time: Instant::now() + FIRST_PROBE_DELAY * (1 << doubling_count),
+            doubling_count,
+            return_time: None,
         }
-        if !self.base_config.mesh.sharing {
-            sleep(draw_secret_delay(FIRST_PROBE_DELAY)).await;
-        }
-        Switch::Return(self.return_count.saturating_add(1))
     }
 
-    /// Returns whether the selection differs from what runs, or `None` while it is unreadable.
-    async fn probe_selection(&self) -> Option<bool> {
-        let data_directory = &self.base_config.data_directory;
-        let state = SwitchState::load(&open_disk(data_directory), self.operator).await;
-        let targets = state.ok()??.get_targets();
-        verify_targets(&self.base_config, &targets).await.ok()?;
-        let has_other_format = match self.assumed_format {
-            Some(format) => load_default_state_format(data_directory).await? != format,
-            None => false,
-        };
-        Some(has_other_format || self.assumed_targets.as_ref() != Some(&targets))
+    pub fn postpone_probe(&mut self) {
+        self.doubling_count = (self.doubling_count + 1).min(MAX_PROBE_DOUBLINGS);
+        self.probe_time = Instant::now() + FIRST_PROBE_DELAY * (1 << self.doubling_count);
+        self.return_time = None;
     }
+
+    /// Returns the switch once it is due, and ends `fallback` if the box runs its selection after all.
+    pub async fn poll_return<M: Machine>(
+        fallback: &mut Option<Self>,
+        startup: &mut Startup<M>,
+        host: &impl Host,
+    ) -> Option<Switch> {
+        let this = fallback.as_mut()?;
+        if this.return_time.is_none() && Instant::now() >= this.probe_time {
+            match probe_selection(startup, host).await {
+                Some(true) => {
+                    let delay = match startup.base_config.mesh.sharing {
+                        true => Duration::ZERO,
+                        false => draw_secret_delay(FIRST_PROBE_DELAY),
+                    };
+                    this.return_time = Some(Instant::now() + delay);
+                }
+                Some(false) => {
+                    host.resume_eviction();
+                    *fallback = None;
+                    return None;
+                }
+                None => this.postpone_probe(),
+            }
+        }
+        (Instant::now() >= this.return_time?)
+            .then_some(Switch::Return(startup.return_count.saturating_add(1)))
+    }
+}
+
+/// Returns whether the selection needs a restart, or `None` while it is unknown or unreadable.
+async fn probe_selection<M: Machine>(startup: &mut Startup<M>, host: &impl Host) -> Option<bool> {
+    if !startup.knows_selections() {
+        let state = startup.machine.load_state(startup.operator).await.ok()?;
+        // The wrong bytes of one read need not be on flash.
+        if startup.state.is_none() || state.extension.lost_kinds == Default::default() {
+            startup.state = Some(state);
+        }
+        startup.knows_selections().then_some(())?;
+    }
+    let has_other_format = match startup.assumed_format {
+        Some(format) => startup.machine.load_default_state_format().await? != format,
+        None => false,
+    };
+    let targets = startup.get_selected_targets();
+    // Only a start frees the budget that other models' blocks take.
+    if startup.is_running(&targets) && !has_other_format && !host.has_retained_blocks() {
+        return Some(false);
+    }
+    let target = get_used_model(&startup.base_config, &targets);
+    (verify_or_repair_model(&startup.machine, host, &target).await).ok()?;
+    Some(true)
 }

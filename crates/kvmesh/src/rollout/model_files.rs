@@ -25,7 +25,12 @@ pub fn get_model_path(data_directory: &Path, target: &Target) -> Option<PathBuf>
     Some(get_directory(data_directory, target).join(&target.files.first()?.name))
 }
 
-/// The downloads must be complete, and `target` must not be in use.
+/// Whether the box has ever tried a rolled-out model.
+pub fn has_links(data_directory: &Path) -> bool {
+    data_directory.join(DIRECTORY).is_dir()
+}
+
+/// The downloads must be complete. A failure leaves the earlier links.
 pub fn link_files(data_directory: &Path, target: &Target) -> anyhow::Result<()> {
     if target.files.is_empty() {
         return Ok(());
@@ -33,10 +38,14 @@ pub fn link_files(data_directory: &Path, target: &Target) -> anyhow::Result<()> 
     let directory = get_directory(data_directory, target);
     fs::create_dir_all(&directory)?;
     for file in &target.files {
-        let path = directory.join(&file.name);
-        ignore_absence(fs::remove_file(&path))?;
-        fs::hard_link(data_directory.join(file.id.get_path()), &path)
+        // No file of a target starts with a dot.
+        let (path, temporary_path) = (directory.join(&file.name), directory.join(".link"));
+        ignore_absence(fs::remove_file(&temporary_path))?;
+        fs::hard_link(data_directory.join(file.id.get_path()), &temporary_path)
+            .and_then(|()| fs::rename(&temporary_path, &path))
             .with_context(|| format!("cannot create the link {}", path.display()))?;
+        // `rename` does nothing if both are links to one file.
+        ignore_absence(fs::remove_file(&temporary_path))?;
     }
     sync_ancestors(&directory)
 }

@@ -1,5 +1,5 @@
-//! The longest prompt that the operator's templates and client profiles lead to. A model or a
-//! context that refused it would pass every other check.
+//! The prompts that the operator's templates and client profiles lead to. A model or a
+//! context that refused one would pass every other check.
 
 use std::sync::Arc;
 
@@ -22,14 +22,16 @@ pub struct PublishedPrompt {
 }
 
 impl PublishedPrompt {
-    /// Considers only the prompts that `node` accepts now. Blocks while it tokenizes them.
-    pub fn find_longest(node: &Node) -> Option<Self> {
-        let (mesh, mut prompts) = (node.mesh()?, Vec::new());
-        let profiles = node.get_client_profiles();
-        for template in mesh.get_published_templates() {
-            let Some(template_text) = template.text else {
-                continue;
-            };
+    /// Returns all that `node` accepts now, because another tokenizer ranks them differently.
+    /// Blocks while it tokenizes them.
+    pub fn list_accepted(node: &Node) -> Vec<Self> {
+        let (profiles, mut prompts) = (node.get_client_profiles(), Vec::new());
+        let templates = node.mesh().map(|mesh| mesh.get_published_templates());
+        let texts = templates.iter().flatten().flat_map(|template| {
+            let texts = template.text.iter().chain(&template.staged_text);
+            texts.map(move |text| (template, text.clone()))
+        });
+        for (template, template_text) in texts {
             let profiles = (profiles.iter())
                 .filter(|profile| profile.content.templates.contains(&template.name));
             prompts.extend(profiles.map(|profile| Self {
@@ -47,12 +49,8 @@ impl PublishedPrompt {
             });
         }
         let (tokenizer, context_tokens) = (&**node.tokenizer(), node.model_info().context_tokens);
-        let (_, prompt) = (prompts.into_iter())
-            .filter_map(|prompt| {
-                Some((prompt.count_tokens(tokenizer, context_tokens).ok()?, prompt))
-            })
-            .max_by_key(|(token_count, _)| *token_count)?;
-        Some(prompt)
+        prompts.retain(|prompt| prompt.count_tokens(tokenizer, context_tokens).is_ok());
+        prompts
     }
 
     pub fn check_model(&self, model: &Model) -> Result<(), Failure> {
@@ -71,8 +69,13 @@ impl PublishedPrompt {
         let token_count = match &self.profile_text {
             Some(text) => {
                 let profile = ClientProfile::decode(text)?;
-                let prefix = profile.prefixes.first().context("it has no prefix")?;
-                SamplePrompt::encode(tokenizer, &self.template_text, &profile, prefix)?.token_count
+                let mut max_count = 0;
+                for prefix in &profile.prefixes {
+                    let sample =
+                        SamplePrompt::encode(tokenizer, &self.template_text, &profile, prefix)?;
+                    max_count = max_count.max(sample.token_count);
+                }
+                max_count
             }
             None => tokenizer.encode_template(&self.template_text)?.len(),
         };

@@ -3,33 +3,32 @@
 //! Only a process that the [`super::Driver`] has started tries a new target, and the selection is
 //! saved only once that works. So a start after any interruption runs what the box had before.
 
-use std::path::PathBuf;
 use std::time::Duration;
 
 use kvmesh_core::identity::PublicKey;
-use kvmesh_engine::Model;
-use kvmesh_log::rollouts::{FailureCause, RolloutKind};
-use kvmesh_platform::os::open_disk;
+use kvmesh_log::rollouts::{FailureCause, RolloutKind, Target};
+use kvmesh_node::rollouts::{LocalRollouts, RolloutView};
 use tokio::time::Instant;
 
-use super::fallback::{Fallback, MAX_RETURN_COUNT};
-use super::health_check::{check_in_child, classify_load_error};
-use super::model_files::{delete_other_models, verify_files};
-use super::state::{Attempt, Failure, SwitchState, Targets, apply_targets};
+use super::candidates::Candidate;
+use super::health_check::classify_load_error;
+use super::host::Machine;
+use super::published_prompt::PublishedPrompt;
+use super::state::{
+    Failure, Selection, SwitchState, Targets, apply_targets, get_other_kind, get_used_model,
+};
 use crate::config::{Config, StateFormat};
-use crate::model::integrity::verify_model_files;
-use crate::model::load_model;
 use crate::serve::retry_at_start;
 
 /// Has the [`Switch`] that this process is to make.
 pub const SWITCH_VARIABLE: &str = "KVMESH_SWITCH";
 
 /// Why the [`super::Driver`] restarts the process.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Switch {
     /// For the saved attempt of this kind.
     Attempt(RolloutKind),
-    /// From a [`Fallback`] to the selection. Has the count of consecutive returns.
+    /// From a fallback to the selection. Has the count of consecutive returns.
     Return(u32),
 }
 
@@ -41,7 +40,7 @@ impl Switch {
         }
     }
 
-    fn read_variable() -> Option<Self> {
+    pub fn read_variable() -> Option<Self> {
         let value = std::env::var(SWITCH_VARIABLE).ok()?;
         let kind = (RolloutKind::ALL.into_iter()).find(|kind| kind.get_name() == value);
         (kind.map(Self::Attempt)).or_else(|| value.parse().ok().map(Self::Return))
@@ -55,135 +54,227 @@ impl Switch {
     }
 }
 
-pub struct Startup {
+pub struct Startup<M> {
+    pub(super) machine: M,
     /// Without the rollouts.
     pub(super) base_config: Config,
     pub(super) operator: Option<PublicKey>,
     /// `None` while it is unreadable.
     pub(super) state: Option<SwitchState>,
-    /// False if the state's file was unreadable or damaged.
-    knows_selection: bool,
     /// The state format in use, if the box's default was unreadable.
-    assumed_format: Option<StateFormat>,
-    /// Set if the box does not run its selection, or does not know it, and that may end.
-    pub(super) fallback: Option<Fallback>,
+    pub(super) assumed_format: Option<StateFormat>,
     /// Differs from the state's if those have failed to load.
     pub(super) running_targets: Targets,
+    /// Why the box runs no model at all.
+    pub load_error: Option<String>,
     pub(super) load_time: Duration,
-    /// Of an attempt that has passed its check.
-    switched_kind: Option<RolloutKind>,
-    program_path: PathBuf,
+    /// The consecutive returns that have led to this start.
+    pub(super) return_count: u32,
+    has_switched: bool,
 }
 
-impl Startup {
+impl<M: Machine> Startup<M> {
     pub async fn new(
+        machine: M,
         base_config: Config,
         operator: Option<PublicKey>,
         assumed_format: Option<StateFormat>,
-        program_path: PathBuf,
     ) -> Self {
-        let disk = open_disk(&base_config.data_directory);
-        let state = retry_at_start(async || SwitchState::load(&disk, operator).await).await;
+        let state = retry_at_start(async || machine.load_state(operator).await).await;
         let state = state.inspect_err(|error| {
             tracing::warn!("ignoring the rollouts until their state is readable: {error}");
         });
         Self {
-            knows_selection: matches!(state, Ok(Some(_))),
-            state: (state.ok()).map(|state| state.unwrap_or(SwitchState::new(operator))),
+            machine,
+            state: state.ok(),
             assumed_format,
-            fallback: None,
             base_config,
             operator,
             running_targets: Targets::default(),
+            load_error: None,
             load_time: Duration::ZERO,
-            switched_kind: None,
-            program_path,
+            return_count: 0,
+            has_switched: false,
         }
     }
 
-    /// Returns the model and its configuration. Fails only if the box's own model does not load either.
-    pub async fn load_model(&mut self) -> anyhow::Result<(Model, Config)> {
-        let start_time = Instant::now();
-        let (result, return_count) = match Switch::read_variable() {
-            Some(Switch::Attempt(kind)) => (self.run_attempt(kind).await, 0),
-            Some(Switch::Return(count)) => (None, count),
-            None => (None, 0),
-        };
-        let (result, should_retry) = match result {
-            Some(result) => (result, false),
-            None => self.load_selected_model(return_count).await?,
+    /// Returns the model and its configuration. Fails only if the box's own model does not load
+    /// either, and it has no other to download.
+    pub async fn load_model(
+        &mut self,
+        switch: Option<Switch>,
+        read_view: impl Fn(RolloutKind) -> Option<RolloutView>,
+    ) -> anyhow::Result<(M::Model, Config)> {
+        let (start_time, mut result) = (Instant::now(), None);
+        match switch {
+            Some(Switch::Attempt(kind)) => result = self.run_attempt(kind, read_view).await,
+            Some(Switch::Return(count)) => self.return_count = count,
+            None => {}
+        }
+        if let Some(state) = &mut self.state {
+            state.extension.trial = None;
+        }
+        let (model, mut config) = match result {
+            Some(result) => result,
+            None => self.load_selected_model().await?,
         };
         self.load_time = start_time.elapsed();
-        if should_retry || !self.knows_selection || self.assumed_format.is_some() {
-            self.fallback = Some(Fallback {
-                base_config: self.base_config.clone(),
-                operator: self.operator,
-                assumed_targets: (!should_retry).then(|| self.running_targets.clone()),
-                assumed_format: self.assumed_format,
-                return_count,
-            });
+        // A budget fails no load, and a smaller one would evict the selection's blocks.
+        if let Ok(selected_config) = apply_targets(&self.base_config, &self.get_selected_targets())
+        {
+            config.cache.budget_bytes = selected_config.cache.budget_bytes;
         }
-        Ok(result)
+        Ok((model, config))
+    }
+
+    pub(super) fn get_selected_targets(&self) -> Targets {
+        (self.state.as_ref()).map_or_else(Targets::default, SwitchState::get_targets)
+    }
+
+    /// False while the saved selection is unreadable, or is lost and not yet restored from the log.
+    pub fn knows_selection(&self, kind: RolloutKind) -> bool {
+        (self.state.as_ref()).is_some_and(|state| !state.extension.lost_kinds[kind])
+    }
+
+    pub(super) fn knows_selections(&self) -> bool {
+        (RolloutKind::ALL.into_iter()).all(|kind| self.knows_selection(kind))
+    }
+
+    /// Whether a restart with `targets` would change nothing.
+    pub(super) fn is_running(&self, targets: &Targets) -> bool {
+        let compute_config = |targets| apply_targets(&self.base_config, targets).ok();
+        self.load_error.is_none()
+            && (*targets == self.running_targets
+                || compute_config(targets) == compute_config(&self.running_targets))
     }
 
     /// Whether the loaded model may be a temporary replacement for one with another fingerprint.
     pub fn is_fallback(&self) -> bool {
-        self.fallback.is_some()
+        !(self.knows_selections() && self.is_running(&self.get_selected_targets()))
+            || self.assumed_format.is_some()
     }
 
-    async fn run_attempt(&mut self, kind: RolloutKind) -> Option<(Model, Config)> {
-        let (name, state) = (kind.get_name(), self.state.as_ref()?);
-        let Attempt {
-            selection,
-            required_prompt,
-            ..
-        } = state.attempts[kind].as_ref()?;
-        tracing::info!("trying the {name} rollout {}", selection.version);
-        let mut targets = state.get_targets();
-        let previous_config = apply_targets(&self.base_config, &targets).ok();
-        targets[kind] = selection.target.clone();
-        if let Err(error) = verify_targets(&self.base_config, &targets).await {
-            tracing::warn!("the {name} rollout waits for another download: {error:#}");
-            return None;
-        }
-        let result = async {
-            let config = apply_targets(&self.base_config, &targets)
-                .map_err(|error| Failure::new(FailureCause::InvalidSettings, error))?;
-            let changes_engine = previous_config.is_none_or(|mut previous| {
-                previous.model.default_temperature = config.model.default_temperature;
-                previous.model != config.model
-            });
-            if changes_engine {
-                self.check_model(&config).await?;
-            }
-            let model = (self.load_verified_model(&config).await).map_err(classify_load_error)?;
-            if let Some(prompt) = required_prompt {
-                prompt.check_model(&model)?;
-            }
-            Ok::<_, Failure>((model, config))
-        };
-        match result.await {
-            Ok(result) => {
-                (self.running_targets, self.switched_kind) = (targets, Some(kind));
-                Some(result)
-            }
-            Err(failure) => {
-                tracing::warn!("the {name} rollout has failed on this box: {failure}");
-                self.state.as_mut()?.attempts[kind].as_mut()?.failure = Some(failure);
-                self.save_state().await;
-                None
-            }
+    pub fn get_local_rollouts(&self) -> LocalRollouts {
+        let model = get_used_model(&self.base_config, &self.get_selected_targets());
+        let state = self.state.as_ref();
+        LocalRollouts {
+            selected_files: model.list_file_ids(),
+            is_selection_unknown: !self.knows_selection(RolloutKind::Model),
+            paused_id: state.and_then(|state| state.extension.paused_ids[RolloutKind::Model]),
         }
     }
 
-    /// Gives up the rolled-out settings, the model, and then both. Also returns whether the box is
-    /// to try them again.
-    async fn load_selected_model(
+    async fn run_attempt(
         &mut self,
-        return_count: u32,
-    ) -> anyhow::Result<((Model, Config), bool)> {
-        let selected_targets =
-            (self.state.as_ref()).map_or_else(Targets::default, SwitchState::get_targets);
+        kind: RolloutKind,
+        read_view: impl Fn(RolloutKind) -> Option<RolloutView>,
+    ) -> Option<(M::Model, Config)> {
+        let (name, other_kind) = (kind.get_name(), get_other_kind(kind));
+        let state = self.state.as_mut()?;
+        let (trial, attempts) = (state.extension.trial.take()?, state.attempts.clone());
+        let version = attempts[kind].as_ref()?.selection.version;
+        let is_in_effect = |kind| {
+            (read_view(kind).zip(attempts[kind].as_ref())).is_none_or(|(view, attempt)| {
+                view.rollout.target == attempt.selection.target && !view.is_paused()
+            })
+        };
+        tracing::info!("trying the {name} rollout {version}");
+        let mut last_failure = None;
+        for candidate in &trial.candidates {
+            let may_adopt =
+                || is_in_effect(kind) && (!candidate.is_joint || is_in_effect(other_kind));
+            let result = match may_adopt() {
+                true => self.try_candidate(candidate, &trial.prompts).await,
+                false => None,
+            };
+            // A load can take minutes, and the adoption deletes the cache.
+            match result.filter(|result| result.is_err() || may_adopt()) {
+                Some(Ok(result)) => {
+                    let has_joint_candidates = trial.candidates[0].is_joint;
+                    self.adopt_candidate(kind, candidate, last_failure, has_joint_candidates);
+                    return Some(result);
+                }
+                Some(Err(failure)) => {
+                    tracing::warn!("the {name} rollout has failed on this box: {failure}");
+                    last_failure = Some((failure, candidate));
+                }
+                None => {
+                    tracing::info!("the {name} rollout is withdrawn, or waits for its files");
+                    return None;
+                }
+            }
+        }
+        let (failure, candidate) = last_failure?;
+        (self.state.as_mut()?).record_failure(kind, failure, &candidate.targets);
+        self.save_state().await;
+        None
+    }
+
+    /// Returns `None` if the model's files are damaged or unreadable, which says nothing about it.
+    async fn try_candidate(
+        &mut self,
+        candidate: &Candidate,
+        prompts: &[PublishedPrompt],
+    ) -> Option<Result<(M::Model, Config), Failure>> {
+        let warn_of_error = |error: &anyhow::Error| tracing::warn!("{error:#}");
+        let verification = self.verify_targets(&candidate.targets).await;
+        verification.inspect_err(warn_of_error).ok()?;
+        let load = async {
+            let config = apply_targets(&self.base_config, &candidate.targets)
+                .map_err(|error| Failure::new(FailureCause::InvalidSettings, error))?;
+            if candidate.needs_check {
+                self.machine.check_model(&config).await?;
+            }
+            let model = (self.machine.load_model(&config).await).map_err(classify_load_error)?;
+            (prompts.iter()).try_for_each(|prompt| M::check_prompt(&model, prompt))?;
+            Ok((model, config))
+        };
+        let result = load.await;
+        // A read error can also begin after the verification.
+        if result.is_err() {
+            let verification = self.verify_targets(&candidate.targets).await;
+            verification.inspect_err(warn_of_error).ok()?;
+        }
+        Some(result)
+    }
+
+    /// `last_failure` is that of the preceding candidate.
+    fn adopt_candidate(
+        &mut self,
+        kind: RolloutKind,
+        candidate: &Candidate,
+        last_failure: Option<(Failure, &Candidate)>,
+        has_joint_candidates: bool,
+    ) {
+        let Some(state) = &mut self.state else { return };
+        for adopted_kind in [kind, get_other_kind(kind)] {
+            let Some(attempt) = state.attempts[adopted_kind].clone() else {
+                continue;
+            };
+            let is_adopted = adopted_kind == kind || candidate.is_joint;
+            let target = candidate.targets[adopted_kind].clone();
+            let has_failed = match is_adopted {
+                true => target != attempt.selection.target,
+                false => has_joint_candidates,
+            };
+            if is_adopted {
+                let selection = Selection {
+                    target,
+                    ..attempt.selection.clone()
+                };
+                state.adopt_selection(adopted_kind, selection, &self.base_config);
+            }
+            if let Some((failure, _)) = last_failure.as_ref().filter(|_| has_failed) {
+                state.attempts[adopted_kind] = Some(attempt);
+                state.record_failure(adopted_kind, failure.clone(), &candidate.targets);
+            }
+        }
+        (self.running_targets, self.has_switched) = (candidate.targets.clone(), true);
+    }
+
+    /// Gives up the rolled-out settings, the model, and then both.
+    async fn load_selected_model(&mut self) -> anyhow::Result<(M::Model, Config)> {
+        let selected_targets = self.get_selected_targets();
         let remove_target = |kind| {
             let mut targets = selected_targets.clone();
             targets[kind] = Default::default();
@@ -197,116 +288,77 @@ impl Startup {
         if was_starting == Some(false) {
             self.save_state().await;
         }
-        let (mut should_retry, base_config) = (false, &self.base_config);
+        let has_tried_model = (self.state.as_ref()).is_none_or(|state| {
+            let kind = RolloutKind::Model;
+            state.extension.lost_kinds[kind]
+                || state.attempts[kind].is_some()
+                || !selected_targets[kind].is_empty()
+        });
+        let may_download =
+            has_tried_model && self.base_config.model.follow_rollouts && self.operator.is_some();
         for targets in [selected_targets, without_settings, without_model] {
             if tried_targets.contains(&targets) {
                 continue;
             }
             let load = async {
                 let config = apply_targets(&self.base_config, &targets)?;
-                let verification =
-                    retry_at_start(async || verify_targets(base_config, &targets).await);
-                verification.await.inspect_err(|_| should_retry = true)?;
-                if was_starting == Some(true) || return_count > 0 {
-                    self.check_model(&config).await?;
+                retry_at_start(async || self.verify_targets(&targets).await).await?;
+                if was_starting == Some(true) || self.return_count > 0 {
+                    self.machine.check_model(&config).await?;
                 }
-                let model = retry_at_start(async || self.load_verified_model(&config).await);
+                let model = retry_at_start(async || self.machine.load_model(&config).await);
                 anyhow::Ok((model.await?, config))
             };
             match load.await {
                 Ok(result) => {
                     self.running_targets = targets;
-                    return Ok((result, should_retry));
+                    return Ok(result);
                 }
                 Err(error) => tracing::warn!("cannot start with what was rolled out: {error:#}"),
             }
-            // A read error can also begin after the verification.
-            should_retry |= return_count < MAX_RETURN_COUNT;
             tried_targets.push(targets);
         }
-        let model = self.load_verified_model(&self.base_config).await?;
-        Ok(((model, self.base_config.clone()), should_retry))
-    }
-
-    async fn check_model(&self, config: &Config) -> Result<(), Failure> {
-        if config.lab.stand_in.is_some() {
-            return Ok(());
-        }
-        let (program_path, config) = (self.program_path.clone(), config.clone());
-        run_blocking(move || check_in_child(&program_path, &config).map(drop)).await
-    }
-
-    /// Checks the box's own model for damage. [`verify_targets`] checks any other.
-    async fn load_verified_model(&self, config: &Config) -> anyhow::Result<Model> {
-        tracing::info!("loading and checking the model");
-        let is_own_model = config.model.path == self.base_config.model.path;
-        let config = config.clone();
-        run_blocking(move || {
-            if is_own_model {
-                let disk = open_disk(&config.data_directory);
-                tokio::runtime::Handle::current().block_on(verify_model_files(&config, &disk))?;
+        let model = match self.machine.load_model(&self.base_config).await {
+            Err(error) if may_download => {
+                tracing::warn!("answering no prompt until a model is restored: {error:#}");
+                self.load_error = Some(format!("{error:#}"));
+                M::create_placeholder_model()
             }
-            load_model(&config)
-        })
-        .await
+            result => result?,
+        };
+        Ok((model, self.base_config.clone()))
+    }
+
+    /// Loading the box's own model verifies that.
+    async fn verify_targets(&self, targets: &Targets) -> anyhow::Result<()> {
+        match get_used_model(&self.base_config, targets) {
+            target if target == Target::default() => Ok(()),
+            target => self.machine.verify_model(&target).await,
+        }
     }
 
     /// Call once the node has started. Makes a successful attempt the box's selection.
     pub async fn commit_attempt(&mut self) {
         let Some(state) = &mut self.state else { return };
-        let is_changed = std::mem::take(&mut state.is_starting) || self.switched_kind.is_some();
-        if let Some(kind) = self.switched_kind
-            && let Some(attempt) = state.attempts[kind].take()
-        {
-            state.adopt_selection(kind, attempt.selection, &self.base_config);
+        let is_changed = std::mem::take(&mut state.is_starting) || self.has_switched;
+        if self.has_switched {
             state.duration_s = self.load_time.as_secs() as u32;
         }
-        // The attempts that a fallback has made must not count against the next one.
-        for kind in RolloutKind::ALL {
-            let running_id = (state.selections[kind].as_ref())
-                .filter(|selection| selection.target == self.running_targets[kind])
-                .map(|selection| selection.rollout_id);
-            state.attempts[kind]
-                .take_if(|attempt| Some(attempt.selection.rollout_id) == running_id);
-        }
-        if (is_changed && !self.save_state().await) || !self.knows_selection {
+        if (is_changed && !self.save_state().await) || !self.knows_selection(RolloutKind::Model) {
             return;
         }
-        let data_directory = self.base_config.data_directory.clone();
-        let targets = self.state.as_ref().map(SwitchState::get_targets);
-        let target = targets.unwrap_or_default()[RolloutKind::Model].clone();
-        if let Err(error) =
-            run_blocking(move || delete_other_models(&data_directory, &target)).await
-        {
+        let target = &self.get_selected_targets()[RolloutKind::Model];
+        if let Err(error) = self.machine.delete_other_models(target).await {
             tracing::warn!("cannot delete the models of earlier rollouts: {error}");
         }
     }
 
-    async fn save_state(&self) -> bool {
+    pub(super) async fn save_state(&self) -> bool {
         let Some(state) = &self.state else {
             return false;
         };
-        let result = state
-            .save(&open_disk(&self.base_config.data_directory))
-            .await;
+        let result = self.machine.save_state(state).await;
         (result.inspect_err(|error| tracing::warn!("cannot save the rollouts' state: {error}")))
             .is_ok()
     }
-}
-
-pub(super) async fn verify_targets(base_config: &Config, targets: &Targets) -> anyhow::Result<()> {
-    if !base_config.model.follow_rollouts {
-        return Ok(());
-    }
-    let data_directory = base_config.data_directory.clone();
-    let target = targets[RolloutKind::Model].clone();
-    run_blocking(move || verify_files(&data_directory, &target)).await
-}
-
-/// Uses another thread, so that a running mesh keeps responding.
-pub(super) async fn run_blocking<T: Send + 'static>(
-    operation: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    (tokio::task::spawn_blocking(operation).await)
-        .unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }

@@ -2,7 +2,9 @@
 
 use std::io;
 use std::ops::{Index, IndexMut};
+use std::path::Path;
 
+use kvmesh_core::codec::deserialize_trailing_field;
 use kvmesh_core::identity::PublicKey;
 use kvmesh_log::EntryId;
 use kvmesh_log::rollouts::{FailureCause, RolloutKind, Target};
@@ -12,7 +14,8 @@ use kvmesh_platform::os::open_disk;
 use kvmesh_platform::{Disk, HeaderOrder, StateFile};
 use serde::{Deserialize, Serialize};
 
-use super::model_files::get_model_path;
+use super::candidates::Candidate;
+use super::model_files::{get_model_path, has_links};
 use super::published_prompt::PublishedPrompt;
 use super::settings::{SETTING_KEYS, apply_setting, read_settings};
 use crate::config::Config;
@@ -44,6 +47,13 @@ impl<T> IndexMut<RolloutKind> for PerKind<T> {
 
 pub type Targets = PerKind<Target>;
 
+pub fn get_other_kind(kind: RolloutKind) -> RolloutKind {
+    match kind {
+        RolloutKind::Model => RolloutKind::Config,
+        RolloutKind::Config => RolloutKind::Model,
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SwitchState {
     /// Who signed the selections. They end when the box is enrolled by another operator.
@@ -56,6 +66,34 @@ pub struct SwitchState {
     pub duration_s: u32,
     /// For the box's page, oldest first.
     pub changes: Vec<String>,
+    /// Files of 0.8.0 end before this field.
+    #[serde(deserialize_with = "deserialize_trailing_field")]
+    #[serde(skip_serializing_if = "StateExtension::is_empty")]
+    pub extension: StateExtension,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StateExtension {
+    /// Set when the file was damaged, until the log has restored that selection or it has failed.
+    pub lost_kinds: PerKind<bool>,
+    /// The rollouts that the box has seen paused by failures. Only a new ID ends such a pause.
+    pub paused_ids: PerKind<Option<u64>>,
+    /// For each attempt, the other kind's target with which it was checked.
+    pub checked_targets: PerKind<Option<Target>>,
+    pub trial: Option<Trial>,
+}
+
+impl StateExtension {
+    fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// What the next process needs for the latest attempt.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trial {
+    pub candidates: Vec<Candidate>,
+    pub prompts: Vec<PublishedPrompt>,
 }
 
 /// The part of an entry that a box keeps.
@@ -83,6 +121,7 @@ impl From<&RolloutView> for Selection {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Attempt {
     pub selection: Selection,
+    /// Only in files of 0.8.0.
     pub required_prompt: Option<PublishedPrompt>,
     /// Saved before each try, because a crash or a power cut leaves no other trace.
     pub start_count: u32,
@@ -111,18 +150,28 @@ impl SwitchState {
         }
     }
 
-    /// `operator` is `None` if it is unknown. Returns `None` for a damaged file, which the log restores.
-    pub async fn load(disk: &dyn Disk, operator: Option<PublicKey>) -> io::Result<Option<Self>> {
-        let Some(content) = STATE_FILE.read_content(disk).await? else {
-            return Ok(Some(Self::new(operator)));
-        };
-        let state = STATE_FILE.decode_content::<Self>(&content);
-        Ok(state.map(
-            |state| match operator.is_none() || state.operator == operator {
-                true => state,
+    /// Replaces a damaged or missing file.
+    pub fn create_lost(operator: Option<PublicKey>) -> Self {
+        let mut state = Self::new(operator);
+        state.extension.lost_kinds = PerKind([true; 2]);
+        state
+    }
+
+    /// `operator` is `None` if it is unknown.
+    pub async fn load(data_directory: &Path, operator: Option<PublicKey>) -> io::Result<Self> {
+        let Some(content) = STATE_FILE.read_content(&open_disk(data_directory)).await? else {
+            let path = data_directory.join(STATE_FILE.path);
+            let has_saved = path.parent().is_some_and(Path::is_dir) || has_links(data_directory);
+            return Ok(match has_saved {
+                true => Self::create_lost(operator),
                 false => Self::new(operator),
-            },
-        ))
+            });
+        };
+        Ok(match STATE_FILE.decode_content::<Self>(&content) {
+            Some(state) if operator.is_none() || state.operator == operator => state,
+            Some(_) => Self::new(operator),
+            None => Self::create_lost(operator),
+        })
     }
 
     pub async fn save(&self, disk: &dyn Disk) -> io::Result<()> {
@@ -135,6 +184,14 @@ impl SwitchState {
                 selection.map_or_else(Target::default, |selection| selection.target)
             }),
         )
+    }
+
+    /// Ends the attempt of `kind`, which was checked with `targets`.
+    pub fn record_failure(&mut self, kind: RolloutKind, failure: Failure, targets: &Targets) {
+        if let Some(attempt) = &mut self.attempts[kind] {
+            attempt.failure = Some(failure);
+            self.extension.checked_targets[kind] = Some(targets[get_other_kind(kind)].clone());
+        }
     }
 
     /// Ends the attempt of `kind`, and describes how `selection` changes the `base_config`.
@@ -158,7 +215,8 @@ impl SwitchState {
         let (version, old_values) = (selection.version, describe_config(self));
         let has_other_files = self.get_targets()[kind].files != selection.target.files;
         self.selections[kind] = Some(selection);
-        self.attempts[kind] = None;
+        (self.attempts[kind], self.extension.checked_targets[kind]) = (None, None);
+        self.extension.lost_kinds[kind] = false;
         let Some((old_values, new_values)) = old_values.zip(describe_config(self)) else {
             return;
         };
@@ -193,12 +251,38 @@ pub fn apply_targets(base_config: &Config, targets: &Targets) -> anyhow::Result<
     Ok(config)
 }
 
+/// Returns the model of `targets`, which is empty if the box uses its own.
+pub fn get_used_model(base_config: &Config, targets: &Targets) -> Target {
+    match base_config.model.follow_rollouts {
+        true => targets[RolloutKind::Model].clone(),
+        false => Target::default(),
+    }
+}
+
 /// Returns the configuration of the box's next start.
 pub async fn load_effective_config(base_config: &Config) -> anyhow::Result<Config> {
     let disk = open_disk(&base_config.data_directory);
     let credentials = Credentials::load(&disk).await.ok().flatten();
-    let state = SwitchState::load(&disk, credentials.as_ref().map(Credentials::operator)).await?;
-    apply_targets(base_config, &state.unwrap_or_default().get_targets())
+    let operator = credentials.as_ref().map(Credentials::operator);
+    let state = SwitchState::load(&base_config.data_directory, operator).await?;
+    apply_targets(base_config, &state.get_targets())
+}
+
+#[cfg(test)]
+#[tokio::test]
+async fn missing_file_is_lost_only_if_the_box_has_saved_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let load_state = async || SwitchState::load(directory.path(), None).await.unwrap();
+    let mut state = load_state().await;
+    assert_eq!(state, SwitchState::new(None));
+    // Without an extension, the file has the format of 0.8.0.
+    for paused_id in [None, Some(7)] {
+        state.extension.paused_ids[RolloutKind::Model] = paused_id;
+        state.save(&open_disk(directory.path())).await.unwrap();
+        assert_eq!(load_state().await, state);
+    }
+    std::fs::remove_file(directory.path().join(STATE_FILE.path)).unwrap();
+    assert_eq!(load_state().await, SwitchState::create_lost(None));
 }
 
 #[cfg(test)]

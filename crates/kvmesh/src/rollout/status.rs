@@ -42,13 +42,15 @@ impl Phase {
     pub fn get_description(self) -> &'static str {
         match self {
             Self::Done => "done",
-            Self::DoneWithShortContext => "done, but a named template does not fit the context",
+            Self::DoneWithShortContext => {
+                "done, but a named template does not fit the context, or the model limits that"
+            }
             Self::Declined => "overridden by the resident",
             Self::Waiting => "waiting to switch",
             Self::Downloading => "downloading",
             Self::NoSource => "waiting for a neighbor with the files",
             Self::NoSpace => "not enough free flash",
-            Self::DiskError => "cannot read or write flash",
+            Self::DiskError => "cannot read or write flash, or its model is damaged",
             Self::Failed(FailureCause::InsufficientMemory) => "the model does not fit the memory",
             Self::Failed(FailureCause::InvalidModel) => "the model does not load or answer",
             Self::Failed(FailureCause::InvalidSettings) => "the settings are invalid",
@@ -71,6 +73,13 @@ pub struct RolloutReport {
     pub downloaded_percent: u8,
     /// Until the switch has ended, if that can be estimated.
     pub remaining_time_s: Option<u32>,
+}
+
+impl RolloutReport {
+    /// A waiting box has an estimate unless the rollout is paused there.
+    pub fn is_paused(&self) -> bool {
+        self.phase == Phase::Waiting && self.remaining_time_s.is_none()
+    }
 }
 
 /// For the box's page.

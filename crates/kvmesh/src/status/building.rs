@@ -262,7 +262,7 @@ impl BuildingStatus {
             templates: count_adoption(templates, &tag_list, &boxes),
             template_count: templates.len(),
             releases,
-            rollouts: collect_progress(mesh, &boxes),
+            rollouts: collect_progress(mesh, &reporter.rollouts.lock(), &boxes),
             matching_count: 0,
             boxes,
             zones: Vec::new(),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::ProblemKind;
 use super::building::{BoxStatus, MAX_GROUP_LABEL_COUNT};
-use crate::rollout::status::{Phase, describe_target};
+use crate::rollout::status::{Phase, RolloutReport, RolloutStatus, describe_target};
 
 #[derive(Serialize, Deserialize)]
 pub struct RolloutProgress {
@@ -28,7 +28,7 @@ pub struct RolloutProgress {
     /// Until the last running box has switched. `None` if that cannot be estimated.
     pub remaining_time_s: Option<u32>,
     pub phases: Vec<PhaseGroup>,
-    rollout_id: u64,
+    pub(crate) rollout_id: u64,
     pause_percent: u8,
 }
 
@@ -54,15 +54,36 @@ pub struct PhaseGroup {
     pub labels: Vec<String>,
 }
 
-pub(super) fn collect_progress(mesh: &Mesh, boxes: &[BoxStatus]) -> Vec<RolloutProgress> {
+pub(super) fn collect_progress(
+    mesh: &Mesh,
+    local_status: &RolloutStatus,
+    boxes: &[BoxStatus],
+) -> Vec<RolloutProgress> {
     let views = (RolloutKind::ALL.into_iter()).filter_map(|kind| RolloutView::read(mesh, kind));
-    views
-        .map(|view| RolloutProgress::new(mesh, &view, boxes))
-        .collect()
+    let collect_reports = |mut view: RolloutView| {
+        view.has_saved_pause = local_status.details.paused_kinds.contains(&view.kind)
+            && (local_status.reports.iter()).any(|report| report.rollout_id == view.rollout.id);
+        let reports = boxes.iter().map(|status| {
+            let is_off =
+                (status.problems.iter()).any(|problem| problem.code == ProblemKind::Unreachable);
+            let reports = status.report.as_ref().map(|report| &report.rollouts[..]);
+            (&*status.label, reports.unwrap_or_default(), is_off)
+        });
+        RolloutProgress {
+            has_conflict: (mesh.log())
+                .read(|register| register.has_conflict(&Key::Rollout(view.kind))),
+            ..RolloutProgress::new(&view, reports)
+        }
+    };
+    views.map(collect_reports).collect()
 }
 
 impl RolloutProgress {
-    fn new(mesh: &Mesh, view: &RolloutView, boxes: &[BoxStatus]) -> Self {
+    /// `boxes` yields the label of each box, its last reports, and whether it is off.
+    pub(crate) fn new<'a>(
+        view: &RolloutView,
+        boxes: impl ExactSizeIterator<Item = (&'a str, &'a [RolloutReport], bool)>,
+    ) -> Self {
         let mut progress = Self {
             kind: view.kind,
             version: view.entry.body().version,
@@ -73,8 +94,7 @@ impl RolloutProgress {
                 _ => RolloutState::Finished,
             },
             summary: String::new(),
-            has_conflict: (mesh.log())
-                .read(|register| register.has_conflict(&Key::Rollout(view.kind))),
+            has_conflict: false,
             box_count: boxes.len(),
             done_count: 0,
             failed_count: 0,
@@ -85,10 +105,8 @@ impl RolloutProgress {
             pause_percent: view.rollout.pause_percent,
         };
         let mut percent_sum = 0.0;
-        for status in boxes {
-            let is_off =
-                (status.problems.iter()).any(|problem| problem.code == ProblemKind::Unreachable);
-            let report = (status.report.iter().flat_map(|report| &report.rollouts))
+        for (label, reports, is_off) in boxes {
+            let report = (reports.iter())
                 .find(|report| (report.kind, report.rollout_id) == (view.kind, view.rollout.id))
                 // An outcome lasts while its box is off.
                 .filter(|report| !is_off || report.phase.is_final());
@@ -96,6 +114,9 @@ impl RolloutProgress {
             progress.state = progress.state.max(match (phase.is_final(), is_off) {
                 (true, _) => RolloutState::Finished,
                 (false, true) => RolloutState::AwaitsSilentBoxes,
+                (false, false) if report.is_some_and(RolloutReport::is_paused) => {
+                    RolloutState::PausedByFailures
+                }
                 (false, false) => RolloutState::Running,
             });
             percent_sum += f64::from(report.map_or(0, |report| report.downloaded_percent.min(100)));
@@ -106,12 +127,38 @@ impl RolloutProgress {
                 description: phase.get_description().to_owned(),
                 is_failure: phase.is_failure(),
                 box_count: 1,
-                labels: vec![status.label.clone()],
+                labels: vec![label.to_owned()],
             });
         }
         progress.downloaded_percent = percent_sum / progress.count_known_boxes().max(1.0);
         progress.update_summary();
         progress
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.state >= RolloutState::PausedByFailures
+    }
+
+    /// Ignores the boxes that decline, and those that are off.
+    pub fn is_done_on_most_boxes(&self) -> bool {
+        let may_be_uninformed = self.state == RolloutState::Running;
+        let is_counted =
+            |phase| phase != Phase::Declined && (phase != Phase::Unknown || may_be_uninformed);
+        self.done_count > self.count_boxes(is_counted) / 2
+    }
+
+    /// Whether boxes wait for files that none has or receives, as after an interrupted copy.
+    pub fn lacks_source(&self) -> bool {
+        let may_have_files = |phase: Phase| {
+            phase.is_done()
+                || matches!(
+                    phase,
+                    Phase::Waiting | Phase::Downloading | Phase::Failed(_)
+                )
+        };
+        self.state == RolloutState::Running
+            && self.count_boxes(|phase| phase == Phase::NoSource) > 0
+            && self.count_boxes(may_have_files) == 0
     }
 
     fn count_boxes(&self, is_counted: impl Fn(Phase) -> bool) -> usize {
@@ -136,7 +183,7 @@ impl RolloutProgress {
     }
 
     /// `others` are the rollouts of another zone, which has `box_count` boxes.
-    pub(super) fn merge_zone(&mut self, others: &mut Vec<Self>, box_count: usize) {
+    pub(crate) fn merge_zone(&mut self, others: &mut Vec<Self>, box_count: usize) {
         self.box_count = self.box_count.saturating_add(box_count);
         let is_same = |other: &Self| (other.kind, other.rollout_id) == (self.kind, self.rollout_id);
         match others
@@ -177,6 +224,7 @@ impl RolloutProgress {
     fn update_summary(&mut self) {
         self.done_count = self.count_boxes(Phase::is_done);
         self.failed_count = self.count_boxes(Phase::is_failure);
+        self.remaining_time_s = self.remaining_time_s.filter(|_| !self.lacks_source());
         let mut state = match (self.state, self.remaining_time_s) {
             (RolloutState::Paused, _) => "paused by the operator".to_owned(),
             (RolloutState::PausedByFailures, _) => format!(
@@ -186,6 +234,11 @@ impl RolloutProgress {
             (RolloutState::Finished, _) => "finished".to_owned(),
             (RolloutState::AwaitsSilentBoxes, _) => {
                 "the boxes that do not respond follow by themselves".to_owned()
+            }
+            _ if self.lacks_source() => {
+                "stalled, because no box that responds has all of the files; \
+                repeat `kvmesh rollout model`, or run `kvmesh rollout add` on a box"
+                    .to_owned()
             }
             (_, None) => "running".to_owned(),
             (_, Some(time_s @ ..120)) => format!("expected to end in {time_s} s"),

@@ -927,3 +927,214 @@ fn file_that_is_added_at_any_box_spreads_from_there() {
         (copy == content).then_some(())
     });
 }
+
+/// Keeps the box busy until the result is dropped.
+fn open_request(test_box: &TestBox) -> TcpStream {
+    let mut request = create_chat_request("rules", "Tell a long story");
+    (request["max_tokens"], request["stream"]) = (json!(4000), json!(true));
+    let (body, address) = (
+        request.to_string(),
+        test_box.url.trim_start_matches("http://"),
+    );
+    let mut stream = TcpStream::connect(address).unwrap();
+    let header = format!("Host: localhost\r\nContent-Length: {}", body.len());
+    write!(
+        stream,
+        "POST {CHAT_PATH} HTTP/1.1\r\n{header}\r\n\r\n{body}"
+    )
+    .unwrap();
+    stream
+}
+
+#[test]
+fn busy_box_follows_a_rollback_that_skips_a_model_which_no_box_ran() {
+    let building = Building::start(1, |_, config| {
+        config.mesh.sharing = false;
+        config.lab.stand_in.as_mut().unwrap().decode_time_s = Some(0.5);
+    });
+    let test_box = &building.boxes[0];
+    let stream = open_request(test_box);
+    for (seed, name) in [(1, "mistaken.gguf"), (2, "faulty.gguf")] {
+        let path = building.write_model(name, TinyModel::new(seed));
+        building.run_rollout(&["model", &path, "--skip-check", "--accept-members"]);
+    }
+    wait_until("the switch is due", || {
+        (count_log_lines(test_box, "waiting for a gap") > 0).then_some(())
+    });
+    let result = building.run_rollout(&["rollback"]);
+    drop(stream);
+    building.wait_for_state("finished");
+    assert_eq!(count_log_lines(test_box, "restarting for"), 0);
+    assert_eq!(result["target"], "each box's own model");
+}
+
+#[test]
+fn switch_keeps_the_promise_of_keep_alive_and_the_owner_token() {
+    let building = Building::start(1, |_, _| {});
+    let test_box = &building.boxes[0];
+    let load_token = || {
+        Endpoint::load(&test_box.config.data_directory)
+            .unwrap()
+            .owner_token
+    };
+    let expected_token = load_token();
+    let mut stream = TcpStream::connect(test_box.url.trim_start_matches("http://")).unwrap();
+    let mut send_request = || {
+        write!(stream, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+        let mut response = [0; 4096];
+        let size_bytes = std::io::Read::read(&mut stream, &mut response).unwrap();
+        String::from_utf8_lossy(&response[..size_bytes]).into_owned()
+    };
+    send_request();
+    building.run_rollout(&["config", "http.queue_capacity=9", "--accept-members"]);
+    wait_until("a response announces the connection's end", || {
+        let response = send_request();
+        assert!(response.starts_with("HTTP/1.1 200"), "{response:?}");
+        response.contains("connection: close").then_some(())
+    });
+    wait_for_report(test_box, "/rollouts/0/phase", "done");
+    assert_eq!(load_token(), expected_token);
+}
+
+#[test]
+fn unreadable_or_lost_selections_evict_nothing_of_a_rolled_out_budget() {
+    let mut building = Building::start(1, |_, config| {
+        config.cache.budget_bytes = 1_000_000;
+        config.mark_settings_as_presets();
+    });
+    let assignment = format!("{BUDGET_KEY}=500000000");
+    building.run_rollout(&["config", &assignment, "--accept-members"]);
+    let test_box = &mut building.boxes[0];
+    wait_for_report(test_box, "/cache_budget_bytes", 500_000_000);
+    test_box.check_answer(&create_text("rule", 1000), "question", false);
+    test_box.wait_until_saved(768);
+    for is_lost in [false, true] {
+        test_box.stop_process(Signal::TERM);
+        let block_paths = test_box.list_block_files();
+        if is_lost {
+            let path = (test_box.config.data_directory).join("rollout-state/selections");
+            std::fs::remove_file(path).unwrap();
+            start_with_log(test_box);
+        } else {
+            let flag_path = start_with_read_errors(test_box, &["selections"], 0);
+            test_box.check_answer(&create_text("garden", 300), "question", false);
+            std::fs::remove_file(flag_path).unwrap();
+        }
+        wait_for_report(test_box, "/cache_budget_bytes", 500_000_000);
+        assert!(block_paths.iter().all(|path| path.exists()));
+    }
+}
+
+fn start_building_with_own_files(box_count: usize, directory: &Path) -> Building {
+    Building::start(box_count, |index, config| {
+        let path = directory.join(format!("own{index}.gguf"));
+        TinyModel::new(0).write_file(&path);
+        (config.model.path, config.lab.stand_in) = (Some(path), None);
+    })
+}
+
+#[test]
+fn box_that_could_not_start_again_keeps_answering() {
+    let directory = tempfile::tempdir().unwrap();
+    let building = start_building_with_own_files(1, directory.path());
+    std::fs::remove_file(directory.path().join("own0.gguf")).unwrap();
+    building.run_rollout(&["config", "http.queue_capacity=9", "--accept-members"]);
+    wait_for_report(&building.boxes[0], "/rollouts/0/phase", "disk_error");
+    assert_eq!(count_log_lines(&building.boxes[0], "restarting for"), 0);
+}
+
+#[test]
+fn box_without_any_model_refuses_prompts_and_repairs_a_paused_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut building = start_building_with_own_files(1, directory.path());
+    let path = building.write_model("tiny.gguf", TinyModel::new(1));
+    building.run_rollout(&["model", &path, "--accept-members"]);
+    wait_for_report(&building.boxes[0], "/model_name", "tiny");
+    building.run_rollout(&["pause"]);
+    let test_box = &mut building.boxes[0];
+    test_box.stop_process(Signal::TERM);
+    std::fs::remove_file(directory.path().join("own0.gguf")).unwrap();
+    for name in [FILE_DIRECTORY, "rollout-models"] {
+        std::fs::remove_dir_all(test_box.config.data_directory.join(name)).unwrap();
+    }
+    start_with_log(test_box);
+    let body = json!({"messages": [{"role": "user", "content": "Hello"}], "max_tokens": 1});
+    assert_eq!(test_box.post_json(CHAT_PATH, &body).status, 503);
+    test_box.run_json_command(&["rollout", "add", &path]);
+    wait_for_report(test_box, "/model_name", "tiny");
+    assert_eq!(test_box.post_json(CHAT_PATH, &body).status, 200);
+}
+
+#[test]
+fn context_that_the_model_limits_or_a_rollback_shortens_is_reported() {
+    let directory = tempfile::tempdir().unwrap();
+    let building = Building::start(1, |_, config| {
+        let path = directory.path().join("tiny.gguf");
+        TinyModel::new(1).write_file(&path);
+        (config.model.path, config.lab.stand_in) = (Some(path), None);
+        config.model.context_tokens = Some(256);
+        config.mark_settings_as_presets();
+    });
+    let test_box = &building.boxes[0];
+    let wait_for_note = |text: &str| {
+        wait_until(text, || {
+            let status = wait_for_report(test_box, "/rollouts/0/phase", "done_with_short_context");
+            (status["rollouts"]["notes"].to_string().contains(text)).then_some(())
+        })
+    };
+    building.run_rollout(&["config", "model.context_tokens=122880", "--accept-members"]);
+    wait_for_note("The model limits the context");
+    let path = test_box.write_file("recipes.txt", &create_text("rule", 60));
+    test_box.run_json_command(&["template", "name", &path, "--yes"]);
+    building.run_rollout(&["rollback"]);
+    wait_for_note("recipes:");
+}
+
+#[test]
+fn model_named_like_a_template_is_refused_and_one_without_a_source_is_a_problem() {
+    let building = Building::start(1, |_, _| {});
+    let (test_box, key_option) = (&building.boxes[0], &building.key_option);
+    test_box.publish_text("rules", &[key_option, "--accept-members"]);
+    let assert_failure = |name: &str, expected_message| {
+        let path = building.write_model(name, TinyModel::new(1));
+        let arguments = [
+            "rollout",
+            "model",
+            &path,
+            "--skip-check",
+            "--yes",
+            key_option,
+        ];
+        test_box.assert_failure(&arguments, expected_message);
+    };
+    assert_failure("house.gguf", "would hide a model of that name");
+    let download_directory = test_box.config.data_directory.join(FILE_DIRECTORY);
+    std::fs::write(&download_directory, "").unwrap();
+    assert_failure("tiny.gguf", "the box lacks");
+    std::fs::remove_file(download_directory).unwrap();
+    wait_for_report(test_box, "/rollouts/0/phase", "no_source");
+    let output = test_box.run_command(&["status", "--building", key_option]);
+    let text = String::from_utf8(output.stdout).unwrap();
+    assert!(
+        !output.status.success() && text.contains("stalled"),
+        "{text}"
+    );
+}
+
+#[test]
+fn model_is_checked_with_every_template_and_not_only_the_longest() {
+    let building = Building::start(1, |_, config| config.model.context_tokens = Some(1024));
+    let (test_box, key_option) = (&building.boxes[0], &building.key_option);
+    // The stand-in has a token for each word, and the new model one for each byte.
+    test_box.publish_text(&"a ".repeat(400), &[key_option, "--accept-members"]);
+    let path = test_box.write_file("translated.txt", &"extraordinarily ".repeat(70));
+    test_box.run_json_command(&["template", "publish", &path, "--yes", key_option]);
+    let path = building.write_model("tiny.gguf", TinyModel::new(1));
+    building.run_rollout(&["model", &path, "--skip-check"]);
+    let progress = wait_until("the rollout has ended", || {
+        let status = try_request(&format!("{}/status", test_box.url), None)?;
+        let phase = &status["report"]["rollouts"][0]["phase"];
+        (phase.is_object() || phase == "done").then(|| phase.clone())
+    });
+    assert_eq!(progress["failed"], "unusable_template");
+}
