@@ -82,7 +82,15 @@ impl Building {
 }
 
 fn start_with_log(test_box: &mut TestBox) {
-    test_box.start_command(create_logging_command(test_box));
+    start_logging_command(test_box, create_logging_command(test_box));
+}
+
+/// The endpoint file precedes the log line of the start.
+fn start_logging_command(test_box: &mut TestBox, command: Command) {
+    test_box.start_command(command);
+    wait_until("the start is logged", || {
+        (count_log_lines(test_box, "serving ") > 0).then_some(())
+    });
 }
 
 fn create_logging_command(test_box: &TestBox) -> Command {
@@ -381,7 +389,7 @@ fn transient_read_error_at_a_start_keeps_the_rolled_out_model() {
         assert!(Command::new("cc").args(options).status().unwrap().success());
         let mut command = create_logging_command(test_box);
         command.env("LD_PRELOAD", library_path);
-        test_box.start_command(command);
+        start_logging_command(test_box, command);
         assert_eq!(count_log_lines(test_box, "injected EIO"), failure_count);
         assert_eq!(count_log_lines(test_box, "serving tiny"), 1, "{file_name}");
     }
@@ -406,7 +414,7 @@ fn start_with_read_errors(test_box: &mut TestBox, names: &[&str], success_count:
     assert!(Command::new("cc").args(options).status().unwrap().success());
     let mut command = create_logging_command(test_box);
     command.env("LD_PRELOAD", library_path);
-    test_box.start_command(command);
+    start_logging_command(test_box, command);
     flag_path
 }
 
