@@ -504,6 +504,9 @@ fn request_finds_a_confirmed_publication_of_a_series_before_its_batch() {
         let cluster = start_cluster_with_paced_publications().await;
         let indices = sort_indices_by_id(&cluster);
         let index = indices[100];
+        // A box reads the first set at its first request, or within minutes.
+        let response = request_model(&cluster.meshes[index], "kitchen").await;
+        assert_eq!(response, crate::requests::Response::Current);
         // The box hears only the boxes that confirm changes.
         cluster.network.set_packet_filter(move |packet| {
             packet.destination != index || indices[..5].contains(&packet.source)

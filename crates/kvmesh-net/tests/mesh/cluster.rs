@@ -151,6 +151,11 @@ impl Cluster {
         start_time.elapsed()
     }
 
+    /// Until this or an operator's change, no box is current.
+    pub async fn name_quorum_set(&self) {
+        self.operator.update_quorum(&self.meshes[0]).await.unwrap();
+    }
+
     pub async fn publish_template(&self, index: usize, text: &str) -> Result<(), ChangeError> {
         self.operator
             .publish_template(&self.meshes[index], "house", text)

@@ -47,13 +47,29 @@ async fn try_name_text(mesh: &Mesh, title: &str, text: &str) -> Result<NamedTemp
 }
 
 async fn name_text(mesh: &Mesh, title: &str, text: &str) -> String {
-    let template = try_name_text(mesh, title, text).await.unwrap();
-    template.name().to_owned()
+    let result = try_name_text(mesh, title, text).await.map(drop);
+    accept_missing_copies(mesh, result).unwrap();
+    NamedTemplate::new(title, text).unwrap().name().to_owned()
+}
+
+/// Without a set, a mesh of fewer than three boxes saves a command on all, and cannot confirm it.
+fn accept_missing_copies(mesh: &Mesh, result: Result<(), NamingError>) -> Result<(), NamingError> {
+    let box_count = mesh.get_members().len();
+    let lacks_copies = box_count < 3 && mesh.log().get_active_sets().sets.is_empty();
+    match result {
+        Err(NamingError::Unconfirmed(error))
+            if lacks_copies && error.reached_count == box_count =>
+        {
+            Ok(())
+        }
+        result => result,
+    }
 }
 
 async fn withdraw_name(mesh: &Mesh, name: &str) -> Result<(), NamingError> {
     let names = mesh.names();
-    names.withdraw_template(name, get_client_time_ms()).await
+    let result = names.withdraw_template(name, get_client_time_ms()).await;
+    accept_missing_copies(mesh, result)
 }
 
 async fn assert_refused(mesh: &Mesh, title: &str, text: &str, expected_message: &str) {

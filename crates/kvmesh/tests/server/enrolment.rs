@@ -171,6 +171,7 @@ fn named_text_regains_its_name_after_a_change_of_operator() {
         let arguments = ["template", "name", "--name=recipes", "--yes", path];
         test_box.run_json_command(&arguments)["name"].take()
     };
+    test_box.name_quorum_set(1);
     let name = name_text(&test_box, &test_box.write_file("text", "Suggest recipes."));
     test_box.stop_process(Signal::TERM);
     replace_enrolment(
@@ -178,11 +179,18 @@ fn named_text_regains_its_name_after_a_change_of_operator() {
         &create_operator_with_invitation(&test_box, "new").1,
     );
     test_box.start_process();
+    name_new_quorum_set(&test_box, "new");
     let directory = test_box.config.data_directory.display();
     let path = format!("{directory}/former-names/{}.txt", name.as_str().unwrap());
     assert_eq!(name_text(&test_box, &path), name);
     let result = test_box.run_json_command(&["template", "name", "--yes", &path]);
     assert_eq!(result["name"], name);
+}
+
+/// Names a set with the key that [`create_operator_with_invitation`] has written on `test_box`.
+fn name_new_quorum_set(test_box: &TestBox, operator_name: &str) {
+    let path = test_box.directory.path().join(operator_name);
+    test_box.update_quorum(&format!("--operator-key={}.key", path.display()));
 }
 
 /// Enrols `boxes` with a new operator, whose files are called `operator_name`.
@@ -213,10 +221,12 @@ fn name_returns_in_its_own_building_and_stays_private_in_another() {
         request["model"] = name.clone();
         test_box.post_json(CHAT_PATH, &request).status
     };
+    office_box.name_quorum_set(2);
     let name = name_text(&author_box, "recipes");
 
     let mut foreign_box = TestBox::start_default();
     move_to_new_operator(&mut [&mut foreign_box, &mut author_box], "foreign");
+    name_new_quorum_set(&foreign_box, "foreign");
     assert_eq!(send_chat(&author_box, &name), 200);
     assert_eq!(author_box.get_json("/status")["marked_texts"], json!([]));
     // It succeeds only after the boxes have exchanged their records.
@@ -224,6 +234,7 @@ fn name_returns_in_its_own_building_and_stays_private_in_another() {
     assert_eq!(send_chat(&foreign_box, &name), 404);
 
     move_to_new_operator(&mut [&mut office_box, &mut author_box], "replaced");
+    name_new_quorum_set(&office_box, "replaced");
     wait_until("the name has returned", || {
         (send_chat(&office_box, &name) == 200).then_some(())
     });
@@ -294,7 +305,7 @@ fn key_replacement_keeps_a_name_through_a_reset_and_revives_no_ended_one() {
 fn backup_that_takes_a_new_key_before_a_sync_revives_no_withdrawn_name() {
     let mut office_box = TestBox::start_member("office", None);
     let mut author_box = TestBox::start_member("1A", Some(&office_box));
-    author_box.wait_for_members(2);
+    author_box.name_quorum_set(2);
     let [kept_name, withdrawn_name] = ["kept", "withdrawn"].map(|topic| {
         let path = author_box.write_file(topic, topic);
         let result = author_box.run_json_command(&["template", "name", "--yes", &path]);
@@ -358,7 +369,7 @@ fn name_returns_although_boxes_enrol_twice_during_a_key_replacement() {
 fn removal_under_an_earlier_key_keeps_no_later_name_private() {
     let mut office_box = TestBox::start_member("office", None);
     let mut author_box = TestBox::start_member("1A", Some(&office_box));
-    author_box.wait_for_members(2);
+    author_box.name_quorum_set(2);
     let name = name_recipes(&author_box);
     let key_option = office_box.write_operator_key();
     let arguments = [
@@ -371,6 +382,7 @@ fn removal_under_an_earlier_key_keeps_no_later_name_private() {
     ];
     office_box.run_json_command(&arguments);
     move_to_new_operator(&mut [&mut office_box, &mut author_box], "second");
+    name_new_quorum_set(&office_box, "second");
     assert_eq!(name_recipes(&author_box), name);
     move_to_new_operator(&mut [&mut office_box, &mut author_box], "third");
     wait_for_name(&office_box, &name);
@@ -604,7 +616,7 @@ fn header_does_not_mark_the_named_text_of_a_former_building() {
     let mut test_box = TestBox::start_member("1A", None);
     let peer = TestBox::start_member("1B", Some(&test_box));
     peer.wait_for_members(2);
-    test_box.wait_for_members(2);
+    test_box.name_quorum_set(2);
     let name = name_recipes(&test_box);
     drop(peer);
     move_to_new_operator(&mut [&mut test_box], "other");

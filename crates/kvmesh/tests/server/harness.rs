@@ -247,6 +247,16 @@ impl TestBox {
         format!("--operator-key={}", path.display())
     }
 
+    /// Waits for `member_count` boxes, and names them as the quorum set from a computer of its own.
+    pub fn name_quorum_set(&self, member_count: usize) {
+        self.wait_for_members(member_count);
+        self.update_quorum(&self.write_operator_key_as("quorum.key"));
+    }
+
+    pub fn update_quorum(&self, key_option: &str) {
+        self.run_json_command(&["quorum", "update", "--yes", "--accept-members", key_option]);
+    }
+
     pub fn wait_for_members(&self, member_count: usize) {
         wait_until("all have joined", || {
             (self.get_json("/status")["membership"]["member_count"] == member_count).then_some(())

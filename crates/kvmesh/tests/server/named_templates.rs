@@ -30,6 +30,7 @@ pub fn wait_for_entries(test_box: &TestBox, expected_count: usize) {
 fn commands_name_list_show_withdraw_and_remove_a_template() {
     let office = TestBox::start_member("office", None);
     let mut resident = TestBox::start_member("1B", Some(&office));
+    office.name_quorum_set(2);
     let name = name_text(&resident, "Cook.\x1b[2J\r\nBe brief.\r\n");
     resident.stop_process(Signal::KILL);
     resident.start_process();
@@ -92,6 +93,7 @@ fn commands_name_list_show_withdraw_and_remove_a_template() {
 #[test]
 fn selection_marks_only_the_named_text_and_a_withdrawal_ends_that() {
     let test_box = TestBox::start_member("1A", None);
+    test_box.name_quorum_set(1);
     let [text, private_text] = ["rule", "secret"].map(|topic| create_text(topic, 300));
     let name = name_text(&test_box, &text);
     let mut request = create_chat_request(&private_text, "question");
@@ -255,6 +257,7 @@ fn closure_keeps_the_names_of_the_boxes_that_it_expels_unless_it_removes_them() 
 #[test]
 fn commands_carry_their_clients_time_or_zero() {
     let test_box = TestBox::start_member("1A", None);
+    test_box.name_quorum_set(1);
     #[expect(
         clippy::disallowed_methods,
         reason = "the clock that the command reads"
@@ -269,7 +272,8 @@ fn commands_carry_their_clients_time_or_zero() {
         assert_eq!(test_box.post_json(NAMING_PATH, &request).status, 200);
     }
     let register = block_on(fetch_snapshot(&test_box)).unwrap().register;
-    let mut times = Vec::from_iter(register.iter().map(|entry| entry.body().issued_unix_ms));
+    let names = (register.iter()).filter(|entry| entry.body().key.get_author().is_some());
+    let mut times = Vec::from_iter(names.map(|entry| entry.body().issued_unix_ms));
     times.sort_unstable();
     assert!(
         matches!(times[..], [0, 7, naming_ms, _] if naming_ms >= start_time_ms),

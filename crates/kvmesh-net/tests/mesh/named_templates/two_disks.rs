@@ -142,6 +142,7 @@ fn request_after_a_start_waits_for_a_long_name_of_another_disk() {
             cluster.network.kill_node(index);
             cluster.network.apply_fault(&LinkFault::Heal);
             sleep_seconds(300).await;
+            cluster.name_quorum_set().await;
             cluster.start_box(index).await;
             for name in &names {
                 let mesh = &cluster.meshes[index];
@@ -255,6 +256,8 @@ fn request_after_a_start_waits_for_the_withdrawal_of_a_name_of_either_disk() {
     run_simulation(async {
         let (mut cluster, names) = name_texts_with_disjoint_quorums(0, ["cake", "soup"]).await;
         assert_texts_after_heal(&cluster, &["cake", "soup"]).await;
+        cluster.name_quorum_set().await;
+        sleep_seconds(30).await;
         for name in &names {
             cluster.network.kill_node(5);
             withdraw_name(&cluster.meshes[0], name).await.unwrap();
