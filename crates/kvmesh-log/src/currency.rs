@@ -1,7 +1,8 @@
 //! Whether a box is current, when it reads the quorum, and how long a request waits for that.
 //!
-//! A box is current once it has merged with a read quorum, in a read that began after its last
-//! start, pause or noticed outage. Reads are numbered, so that this order needs no clock.
+//! A box is current once it has merged with a read quorum of a named set, in a read that began after
+//! its last start, pause or noticed outage. Only such a read proves that a name is absent. Any other
+//! result just ends waits. Reads are numbered, so that their order needs no clock.
 //! See journal/quorum-reads.md.
 
 use std::time::{Duration, Instant};
@@ -9,6 +10,8 @@ use std::time::{Duration, Instant};
 use rand::RngExt;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
+
+use crate::quorum::{ActiveSets, MIN_COPY_COUNT};
 
 #[cfg(test)]
 mod tests;
@@ -39,6 +42,8 @@ pub enum Currency {
     Starting,
     Resumed,
     AfterOutage,
+    /// The last read found no set. Blank or old cards look the same as a new building.
+    WithoutQuorumSet,
 }
 
 /// A quorum read that the caller runs for as long as [`CurrencyTracker::poll_read`] returns it.
@@ -55,6 +60,12 @@ pub struct Wait {
     /// `None` if only the deadline ends the wait.
     min_read_number: Option<u64>,
     pub deadline: Instant,
+}
+
+/// The arrival of a request. Only a read that began later has every change confirmed before it.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    min_read_number: u64,
 }
 
 enum Schedule {
@@ -85,8 +96,10 @@ pub struct CurrencyTracker {
     next_read_number: u64,
     /// Of the first read that began after the last event.
     required_read_number: u64,
-    /// Of the last read that has succeeded, or whose waits the fallback has ended.
+    /// Of the last read whose waits have ended, with or without a quorum.
     released_read_number: u64,
+    /// Of the last read that has merged with a read quorum of a named set.
+    finished_read_number: u64,
     /// When the first urgent read since the last event began.
     urgent_read_time: Option<Instant>,
     /// Whether a status request has waited since the last event.
@@ -114,6 +127,7 @@ impl CurrencyTracker {
             next_read_number: 1,
             required_read_number: 1,
             released_read_number: 0,
+            finished_read_number: 0,
             urgent_read_time: None,
             has_check: false,
             lookup_time: now,
@@ -132,6 +146,21 @@ impl CurrencyTracker {
         (self.currency == Currency::Current).then(|| now - self.change_time)
     }
 
+    /// Whether a read has ended since the last event, so that this box has no reason for another.
+    pub fn has_completed_read(&self) -> bool {
+        matches!(
+            self.currency,
+            Currency::Current | Currency::WithoutQuorumSet
+        )
+    }
+
+    /// Call after each change of the log. The first set needs a read of its own.
+    pub fn update_sets(&mut self, sets: &ActiveSets, now: Instant) {
+        if self.currency == Currency::WithoutQuorumSet && sets.is_named() {
+            self.record_event(Currency::Starting, now);
+        }
+    }
+
     pub fn set_membership(&mut self, member_count: usize, has_yet_to_join: bool) {
         self.has_yet_to_join = has_yet_to_join;
         self.member_count = member_count;
@@ -144,7 +173,7 @@ impl CurrencyTracker {
     /// For a box with sharing off, whose packets must not reveal the time of a request.
     pub fn enable_eager_reads(&mut self, now: Instant) {
         self.is_eager = true;
-        if self.currency != Currency::Current {
+        if !self.has_completed_read() {
             self.schedule_read(now);
         }
     }
@@ -167,8 +196,7 @@ impl CurrencyTracker {
     pub fn record_reconnection(&mut self, now: Instant) {
         self.is_cut_off = false;
         self.retry_delay = READ_TIMEOUT;
-        if self.currency != Currency::Current && !matches!(self.schedule, Schedule::Running { .. })
-        {
+        if !self.has_completed_read() && !matches!(self.schedule, Schedule::Running { .. }) {
             self.schedule_read(now);
         }
     }
@@ -254,7 +282,24 @@ impl CurrencyTracker {
         })
     }
 
-    /// For a request to a current box that lacks the name. A change can be confirmed before it has
+    pub fn get_arrival(&self) -> Arrival {
+        Arrival {
+            min_read_number: self.next_read_number,
+        }
+    }
+
+    /// Whether this box has every change that was confirmed before `arrival`.
+    pub fn has_read_since(&self, arrival: Arrival) -> bool {
+        self.finished_read_number >= arrival.min_read_number
+    }
+
+    /// Whether a name that this box lacks after the wait of [`Self::begin_lookup`] does not exist.
+    /// With sharing off no request may start a read, so the wait itself must suffice.
+    pub fn is_absence_proven(&self, arrival: Arrival) -> bool {
+        self.currency == Currency::Current && (self.is_eager || self.has_read_since(arrival))
+    }
+
+    /// For a request for a name that the box lacks. A change can be confirmed before it has
     /// reached every box, so this wait needs a read that begins after the request. Without
     /// `has_quorum_set`, or with sharing off, it lasts until the change has spread instead.
     pub fn begin_lookup(&mut self, has_quorum_set: bool, now: Instant) -> Wait {
@@ -276,7 +321,7 @@ impl CurrencyTracker {
     /// Only the first after an event waits, unless `is_forced`.
     pub fn begin_check(&mut self, is_forced: bool, now: Instant) -> Option<Wait> {
         let has_check = std::mem::replace(&mut self.has_check, true);
-        if self.currency == Currency::Current || (has_check && !is_forced) {
+        if self.has_completed_read() || (has_check && !is_forced) {
             return None;
         }
         if !self.is_eager {
@@ -292,14 +337,9 @@ impl CurrencyTracker {
         })
     }
 
-    /// Whether `wait` needs a read, and none has ended it.
-    pub fn lacks_read(&self, wait: Wait) -> bool {
-        wait.min_read_number
-            .is_some_and(|number| self.released_read_number < number)
-    }
-
     pub fn has_wait_ended(&self, wait: Wait, now: Instant) -> bool {
-        (wait.min_read_number.is_some() && !self.lacks_read(wait)) || now >= wait.deadline
+        let is_released = |number| self.released_read_number >= number;
+        wait.min_read_number.is_some_and(is_released) || now >= wait.deadline
     }
 
     /// Returns the read that must be running now. The caller cancels any other.
@@ -327,7 +367,7 @@ impl CurrencyTracker {
     }
 
     fn handle_read_timeout(&mut self, now: Instant) {
-        if self.currency == Currency::Current {
+        if self.has_completed_read() {
             self.schedule = Schedule::Idle;
         } else {
             self.schedule_read(now + self.retry_delay);
@@ -356,14 +396,26 @@ impl CurrencyTracker {
         time.into_iter().chain(self.get_lookup_time()).min()
     }
 
-    /// Notes that `read` has merged with a read quorum.
-    pub fn finish_read(&mut self, read: Read, now: Instant) {
+    /// Notes that `read` has merged with a read quorum of `sets`, or with other boxes if those are empty.
+    pub fn handle_read_result(&mut self, read: Read, sets: &ActiveSets, now: Instant) {
+        match sets.is_named() {
+            true => self.finish_read(read, now),
+            false => self.end_read(read, Currency::WithoutQuorumSet, now),
+        }
+    }
+
+    fn finish_read(&mut self, read: Read, now: Instant) {
+        self.finished_read_number = self.finished_read_number.max(read.number);
+        self.end_read(read, Currency::Current, now);
+    }
+
+    fn end_read(&mut self, read: Read, currency: Currency, now: Instant) {
         self.release_waits(read);
         if read.number < self.required_read_number {
             return;
         }
-        if self.currency != Currency::Current {
-            self.currency = Currency::Current;
+        if self.currency != currency {
+            self.currency = currency;
             self.change_time = now;
         }
         self.start_time = None;
@@ -389,4 +441,16 @@ impl CurrencyTracker {
     fn release_waits(&mut self, read: Read) {
         self.released_read_number = self.released_read_number.max(read.number);
     }
+}
+
+/// Whether a read must first merge with the box at a join address. An old or blank card can know no
+/// set, or one that it satisfies alone.
+pub fn needs_join_address(sets: &ActiveSets, member_count: usize) -> bool {
+    !sets.is_usable() || member_count < MIN_COPY_COUNT
+}
+
+/// Returns how many boxes, the reader included, stand in for silent join addresses. `is_last_box`
+/// tells that revocations explain the silence.
+pub fn compute_substitute_count(member_count: usize, is_last_box: bool) -> usize {
+    member_count.clamp(if is_last_box { 1 } else { 2 }, MIN_COPY_COUNT)
 }

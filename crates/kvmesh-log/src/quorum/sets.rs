@@ -75,6 +75,10 @@ impl ActiveSets {
         })
     }
 
+    pub fn is_named(&self) -> bool {
+        !self.sets.is_empty()
+    }
+
     /// False if no set is named, or only as few boxes as an old card of the first box names.
     pub fn is_usable(&self) -> bool {
         self.collect_members().len() >= MIN_COPY_COUNT

@@ -124,6 +124,19 @@ impl QuorumTracker {
         })
     }
 
+    /// Call after a resident's write has its quorum. The operator's next step names a set, but here
+    /// only the box's own member list would tell that fewer than three boxes are the whole mesh.
+    pub fn check_copies_without_set(&self) -> Result<(), NoQuorum> {
+        if self.active.is_named() || self.responses.len() >= MIN_COPY_COUNT {
+            return Ok(());
+        }
+        Err(NoQuorum {
+            reached_count: self.responses.len(),
+            required_count: MIN_COPY_COUNT,
+            silent_members: Vec::new(),
+        })
+    }
+
     fn check_set(
         &self,
         set: &QuorumSet,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kvmesh_log::currency::{Currency, CurrencyTracker, Wait};
+use kvmesh_log::currency::{Arrival, Currency, CurrencyTracker, Wait};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use tokio::sync::Notify;
@@ -100,12 +100,15 @@ impl CurrencyMonitor {
         }
     }
 
-    /// Waits for the changes that were confirmed before this call, but have yet to reach this box.
-    /// Returns false if the read for that has failed.
-    pub async fn wait_for_recent_changes(&self, has_quorum_set: bool) -> bool {
-        let wait = self.update_tracker(|tracker, now| tracker.begin_lookup(has_quorum_set, now));
-        self.finish_wait(wait).await;
-        !self.0.tracker.lock().lacks_read(wait)
+    /// Waits for the changes that were confirmed before `arrival`, but have yet to reach this box.
+    pub(crate) async fn wait_for_recent_changes(&self, arrival: Arrival) {
+        let wait = self.update_tracker(|tracker, now| {
+            (tracker.has_completed_read() && !tracker.has_read_since(arrival))
+                .then(|| tracker.begin_lookup(tracker.currency() == Currency::Current, now))
+        });
+        if let Some(wait) = wait {
+            self.finish_wait(wait).await;
+        }
     }
 
     async fn finish_wait(&self, wait: Wait) {

@@ -9,8 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::trace::Event;
-use kvmesh_log::currency::{Currency, Read};
-use kvmesh_log::quorum::MIN_COPY_COUNT;
+use kvmesh_log::currency::{Currency, Read, compute_substitute_count, needs_join_address};
 use kvmesh_log::zones::is_zone_linked;
 use kvmesh_log::{Key, ZoneId};
 use tokio::time::{sleep, sleep_until};
@@ -47,6 +46,7 @@ impl CurrencyDriver {
         if self.log.zone() != ZoneId::FIRST {
             (self.log.inner.platform).spawn(Self::watch_zone_removal(self.log.clone()));
         }
+        (self.log.inner.platform).spawn(Self::watch_first_set(self.log.clone()));
         let mut running_read = None;
         let mut task = OptionFuture::default();
         loop {
@@ -69,6 +69,15 @@ impl CurrencyDriver {
                 Some(()) = &mut task => {}
             }
         }
+    }
+
+    /// Ends with the first set, because no entry removes all sets.
+    async fn watch_first_set(log: Log) {
+        let mut changes = log.subscribe();
+        while !log.get_active_sets().is_named() {
+            _ = changes.changed().await;
+        }
+        log.report_sets();
     }
 
     /// A removed zone gets no further change, like a box that is cut off.
@@ -111,9 +120,10 @@ impl CurrencyDriver {
         self.log.directory().record_quorum_read(peer);
         let has_become_current = monitor.update_tracker(|tracker, now| {
             let was_current = tracker.currency() == Currency::Current;
-            tracker.finish_read(read, now);
+            tracker.handle_read_result(read, &outcome.sets, now);
             !was_current && tracker.currency() == Currency::Current
         });
+        self.log.report_sets();
         if has_become_current {
             (self.log.inner.platform.observer).record_event(Event::BecameCurrent);
         }
@@ -136,8 +146,8 @@ impl CurrencyDriver {
         Some(self.read_quorum(read.is_urgent).await)
     }
 
-    /// An old or blank card can know no set, or one that it satisfies alone. It then needs the log of
-    /// the box at a join address, or else those of other boxes that know no better set.
+    /// Without a usable set, a read first needs the log of the box at a join address, or else those
+    /// of other boxes that know no better set.
     async fn read_with_join_addresses(&self, is_urgent: bool) -> ReadOutcome {
         if !self.knows_usable_set() {
             let wait_for_usable_set = async {
@@ -150,7 +160,12 @@ impl CurrencyDriver {
                     sleep(SILENCE_TIMEOUT).await;
                     let member_count = self.log.directory().list_members().len();
                     let box_count = self.read_quorum(is_urgent).await.peers.len();
-                    if box_count >= member_count.clamp(2, MIN_COPY_COUNT) {
+                    if box_count
+                        >= compute_substitute_count(
+                            member_count,
+                            self.log.directory().is_last_box(),
+                        )
+                    {
                         return;
                     }
                 }
@@ -166,8 +181,8 @@ impl CurrencyDriver {
     }
 
     fn knows_usable_set(&self) -> bool {
-        self.log.get_active_sets().is_usable()
-            && self.log.directory().list_members().len() >= MIN_COPY_COUNT
+        let member_count = self.log.directory().list_members().len();
+        !needs_join_address(&self.log.get_active_sets(), member_count)
     }
 
     async fn read_quorum(&self, is_urgent: bool) -> ReadOutcome {

@@ -20,6 +20,9 @@ pub(crate) trait MemberDirectory: Send + Sync {
     /// Whether this box started without other members, and no join address has responded since.
     fn is_join_pending(&self) -> bool;
 
+    /// Whether the operator has revoked a box, and no closure admits another that is not revoked.
+    fn is_last_box(&self) -> bool;
+
     /// The reachable neighbors, nearest first.
     fn list_nearby_peers(&self) -> Vec<NodeId>;
 

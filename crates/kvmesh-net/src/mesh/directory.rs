@@ -169,6 +169,12 @@ impl MemberDirectory for Mutex<State> {
         state.reconciler.gate().has_yet_to_join(&state.records)
     }
 
+    fn is_last_box(&self) -> bool {
+        let state = self.lock();
+        state.records.iter_revoked_ids().next().is_some()
+            && state.records.may_be_last_box(&state.local_id)
+    }
+
     fn list_nearby_peers(&self) -> Vec<NodeId> {
         self.lock().link_table.nearby_peers().to_vec()
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kvmesh_log::BlobRef;
-use kvmesh_log::currency::START_TIMEOUT;
+use kvmesh_log::currency::{Currency, START_TIMEOUT};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::handle::Mesh;
@@ -26,21 +26,21 @@ pub struct TextTimeout;
 
 impl Mesh {
     /// Waits as a request for the model `name` must, for at most a minute. Returns whether this box
-    /// is then current, and has the template's text. `is_base` tells that `name` needs no template.
+    /// is then current, and has the template's text or a proof of its absence. `is_base` tells that
+    /// `name` needs no template.
     pub async fn wait_for_template(&self, name: &str, is_base: bool) -> Result<bool, TextTimeout> {
         let (log, currency) = (self.log(), self.currency());
         let deadline = Instant::now() + START_TIMEOUT;
-        let was_current = currency.is_current();
+        let arrival = currency.access_tracker(|tracker, _| tracker.get_arrival());
         currency.wait_until_current().await;
+        let lacked_set = currency.get_currency() == Currency::WithoutQuorumSet;
         let is_known = || is_base || has_template(self, name);
-        let mut is_checked = true;
-        if !is_known() && currency.is_current() {
+        if !is_known() {
             let wait_for_changes = async {
-                self.inner.joiner.wait_for_first_merge().await;
-                let has_quorum_set = !log.get_active_sets().sets.is_empty();
-                // If the box was not current, a quorum read has just ended.
-                (!was_current && has_quorum_set)
-                    || currency.wait_for_recent_changes(has_quorum_set).await
+                if lacked_set {
+                    self.inner.joiner.wait_for_first_merge().await;
+                }
+                currency.wait_for_recent_changes(arrival).await;
             };
             let mut changes = log.subscribe();
             let wait_until_known = async {
@@ -51,9 +51,16 @@ impl Mesh {
             tokio::select! {
                 biased;
                 () = wait_until_known => {}
-                result = timeout_at(deadline, wait_for_changes) => is_checked = result != Ok(false),
+                _ = timeout_at(deadline, wait_for_changes) => {}
             }
         }
+        if lacked_set {
+            // The first set may have arrived meanwhile.
+            log.report_sets();
+            _ = timeout_at(deadline, currency.wait_until_current()).await;
+        }
+        let is_checked =
+            is_known() || currency.access_tracker(|tracker, _| tracker.is_absence_proven(arrival));
         let text_wait = wait_for_text(self, || find_pending_text(self, name), !currency.is_eager());
         // A text that is on flash must not time out after a wait that has lasted until `deadline`.
         let has_text = timeout_at(deadline.max(Instant::now() + POLL_INTERVAL), text_wait).await;

@@ -363,7 +363,8 @@ impl Node {
             .find_base_or_published_model(name)
             .filter(|model| model.template_text.is_none());
         let is_template_current = match self.mesh() {
-            None if base_model.is_some() => None,
+            // An enrolled box with unreadable files may have a template of this name.
+            None if base_model.is_some() => self.check_mesh_files().err().map(|_| false),
             None => self.check_mesh_files().map(|()| None)?,
             // No template can be published under a name that is derived from the model file.
             Some(mesh)

@@ -283,7 +283,8 @@ fn find_link_problem(mesh: &Mesh) -> Option<Problem> {
 
 fn find_currency_problem(currency: Currency) -> Option<Problem> {
     let event = match currency {
-        Currency::Current => return None,
+        // Every building begins without a set, so that is only a quorum warning.
+        Currency::Current | Currency::WithoutQuorumSet => return None,
         Currency::Starting => "it started",
         Currency::Resumed => "it was paused",
         Currency::AfterOutage => "its network failed",

@@ -4,6 +4,8 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_log::quorum::{MIN_COPY_COUNT, QuorumSet, compute_write_size, is_at_risk};
 use kvmesh_net::mesh::Mesh;
 
+const NO_QUORUM_WARNING: &str = "This box knows no quorum, so it is not current. In a new building, closing the invitation or `kvmesh quorum update` names one.";
+
 /// `is_silent` is false for a box whose state is unknown.
 pub(super) fn list_quorum_warnings(
     mesh: &Mesh,
@@ -23,8 +25,11 @@ pub(super) fn list_quorum_warnings(
     let confirmed_members = members
         .iter()
         .filter(|member| mesh.is_invitation_closed(&member.invitation));
-    // Until then, the closure names the quorum.
-    if !active.is_usable() && confirmed_members.count() >= MIN_COPY_COUNT {
+    if !active.is_named() {
+        warnings.push(NO_QUORUM_WARNING.to_owned());
+    }
+    // Until then, the closure enlarges the quorum.
+    else if !active.is_usable() && confirmed_members.count() >= MIN_COPY_COUNT {
         warnings.push(format!(
             "The quorum has {} members, so a box that starts can miss a change. Run `kvmesh quorum update`.",
             active.collect_members().len()

@@ -55,6 +55,12 @@ impl QuorumOptions<'_> {
     }
 }
 
+pub(crate) struct Quorum {
+    /// Has the sets whose quorum has responded.
+    pub tracker: QuorumTracker,
+    pub responses: BTreeMap<NodeId, PeerState>,
+}
+
 /// The requests since the sets last changed.
 struct Round<F> {
     start_time: Instant,
@@ -90,7 +96,7 @@ impl Log {
         &self,
         options: QuorumOptions<'_>,
         operation: impl Fn(NodeId) -> F,
-    ) -> Result<BTreeMap<NodeId, PeerState>, NoQuorum> {
+    ) -> Result<Quorum, NoQuorum> {
         let is_urgent = options.is_urgent;
         let _exemption = is_urgent.then(|| self.transport().create_breaker_exemption());
         let operation = &operation;
@@ -126,7 +132,8 @@ impl Log {
                 Ok(()) => {
                     let end_time = self.compute_grace_end(options.goal, &mut round);
                     if now >= end_time.min(deadline) {
-                        return Ok(round.responses);
+                        let responses = round.responses;
+                        return Ok(Quorum { tracker, responses });
                     }
                     wakeup_time = wakeup_time.min(end_time);
                 }

@@ -25,9 +25,8 @@ const MAX_CATCH_UP_DELAY: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Debug)]
 pub struct ReadOutcome {
-    /// If false, this box knows no set or one of fewer than three members, and has also merged with
-    /// up to two other boxes.
-    pub is_set_usable: bool,
+    /// Unless they are usable, this box has also merged with up to two other boxes.
+    pub sets: ActiveSets,
     /// The boxes that responded, this one included.
     pub peers: BTreeMap<NodeId, PeerState>,
 }
@@ -37,9 +36,15 @@ impl Log {
         self.read(|register| ActiveSets::from_register(register, self.zone()))
     }
 
-    /// Resolves once this box has every entry that was confirmed before the call. An urgent read
-    /// asks all members at once. Another asks the nearest first, and yields to the pacing of first
-    /// contacts. The future may be dropped.
+    /// Makes a box whose last read found no set read again, if it knows one now.
+    pub(crate) fn report_sets(&self) {
+        let sets = self.get_active_sets();
+        (self.inner.currency).update_tracker(|tracker, now| tracker.update_sets(&sets, now));
+    }
+
+    /// Resolves once this box has every entry that was confirmed before the call, if the result names
+    /// a set. An urgent read asks all members at once. Another asks the nearest first, and yields to
+    /// the pacing of first contacts. The future may be dropped.
     pub async fn read_quorum(
         &self,
         timeout: Duration,
@@ -66,9 +71,9 @@ impl Log {
                 false => self.merge_in_background(peer).await,
             }
         };
-        let peers = self.reach_quorum(options, merge_with).await?;
-        let is_set_usable = self.get_active_sets().is_usable();
-        if is_set_usable && !self.is_voter() {
+        let quorum = self.reach_quorum(options, merge_with).await?;
+        let sets = quorum.tracker.active_sets().clone();
+        if sets.is_usable() && !self.is_voter() {
             let log = self.clone();
             // A write to flash must not be cancelled.
             self.inner.platform.spawn(async move {
@@ -78,18 +83,17 @@ impl Log {
             });
         }
         Ok(ReadOutcome {
-            is_set_usable,
-            peers,
+            sets,
+            peers: quorum.responses,
         })
     }
 
-    /// Resolves once the appended entries `ids` and their blobs are on the flash of a write quorum
-    /// and of three boxes. After an error, they keep spreading.
+    /// Resolves once a resident's appended entries `ids` and their blobs are on the flash of a write
+    /// quorum and of three boxes. After an error, they keep spreading.
     pub async fn confirm(&self, ids: &[EntryId]) -> Result<(), NoQuorum> {
         let options = QuorumOptions::new(Goal::Write, QUORUM_TIMEOUT);
-        self.reach_quorum(options, |peer| self.store_and_merge(peer, ids))
-            .await?;
-        Ok(())
+        let quorum = self.reach_quorum(options, |peer| self.store_and_merge(peer, ids));
+        quorum.await?.tracker.check_copies_without_set()
     }
 
     /// Because the merge follows the store, either it discovers a proposed set, or the handover to

@@ -115,6 +115,15 @@ impl Mesh {
             None => format!("{id:?} (not listed)"),
         };
         match Vec::from_iter(error.silent_members.iter().map(describe_box)).join(", ") {
+            _ if error.required_count == MIN_COPY_COUNT
+                && self.get_members().len() < MIN_COPY_COUNT
+                && !self.log().get_active_sets().is_named() =>
+            {
+                format!(
+                    "{error}, and this box knows no quorum. In a new building, repeat the command after the operator's \
+                     `kvmesh quorum update`; otherwise once this box has reached the others"
+                )
+            }
             boxes if boxes.is_empty() => format!(
                 "{error}; `kvmesh status --building` lists the boxes that are down. Repeat the command once they are running"
             ),
