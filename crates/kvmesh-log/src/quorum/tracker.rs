@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::sets::{ActiveSets, QuorumSet};
 use super::sizes::{MIN_COPY_COUNT, compute_read_size, compute_write_size};
 use crate::id::EntryId;
+use crate::sync::PeerState;
 
 /// What the responses must establish. A response to any goal includes a merge with the peer, after
 /// whatever is stored on it, so that the caller discovers the sets that the peer knows.
@@ -49,8 +50,7 @@ pub struct NoQuorum {
 pub struct QuorumTracker {
     goal: Goal,
     active: ActiveSets,
-    /// Whether each box that has responded is a voter. A box with a blank card is none.
-    responses: BTreeMap<NodeId, bool>,
+    responses: BTreeMap<NodeId, PeerState>,
 }
 
 impl QuorumTracker {
@@ -78,13 +78,34 @@ impl QuorumTracker {
     }
 
     /// The caller records itself like any other box.
+    pub fn record_state(&mut self, id: NodeId, state: PeerState) {
+        self.responses.insert(id, state);
+    }
+
+    /// Like [`Self::record_state`], for a box that has read all of its flash.
     pub fn record_response(&mut self, id: NodeId, is_voter: bool) {
-        self.responses.insert(id, is_voter);
+        let state = PeerState {
+            is_voter,
+            ..PeerState::default()
+        };
+        self.record_state(id, state);
+    }
+
+    /// Whether the member `id` of `set` counts toward its quorum, unless it is revoked.
+    pub fn is_counted(&self, set: &QuorumSet, id: &NodeId) -> bool {
+        self.is_voter(id) == Some(true) || self.has_all_logs(&set.members)
+    }
+
+    /// Once every member has responded with all that its flash has, a blank card can learn nothing
+    /// by waiting.
+    fn has_all_logs<'a>(&self, ids: impl IntoIterator<Item = &'a NodeId>) -> bool {
+        let mut states = ids.into_iter().map(|id| self.responses.get(id));
+        states.all(|state| state.is_some_and(|state| !state.has_unread_segment))
     }
 
     /// Returns `None` if `id` has not responded.
     pub fn is_voter(&self, id: &NodeId) -> Option<bool> {
-        self.responses.get(id).copied()
+        self.responses.get(id).map(|state| state.is_voter)
     }
 
     /// Returns each set that needs a quorum, and the size of that quorum.
@@ -101,9 +122,12 @@ impl QuorumTracker {
         for (set, required_count) in self.list_required_sets() {
             self.check_set(set, required_count, &membership.revoked_ids)?;
         }
+        // An unread segment may have the entry of a set.
+        let is_read = matches!(self.goal, Goal::Read | Goal::RevocationRead);
         let responders = self.responses.keys();
         let reached_count = responders
             .filter(|id| !membership.revoked_ids.contains(id))
+            .filter(|id| !is_read || self.has_all_logs([*id]))
             .count();
         let required_count = match self.goal {
             _ if self.active.has_unknown_set => reached_count + 1,
@@ -148,8 +172,7 @@ impl QuorumTracker {
         let mut silent_members = set.members.clone();
         silent_members.retain(|id| revoked_ids.contains(id) || self.is_voter(id) != Some(true));
         let reached_count = set.members.len() - silent_members.len();
-        // Once every member has responded, a blank card can learn nothing by waiting.
-        let has_all_remaining = remaining.iter().all(|id| self.responses.contains_key(id));
+        let has_all_remaining = self.has_all_logs(remaining);
         let may_omit_revoked = match self.goal {
             Goal::Read | Goal::Write | Goal::Transfer => revoked.is_empty(),
             Goal::Revocation | Goal::RevocationRead => true,

@@ -74,7 +74,7 @@ pub enum Request {
     /// There is no response.
     Chunk(Chunk),
     /// Like `Push`, but the response has a [`StoreStatus`] per entry. The blobs of the offered entries must be
-    /// stored too, except those of `blobless_ids`, which the sender lacks.
+    /// stored too, except those of `blobless_ids`, which the sender of a whole log lacks.
     Store {
         summary: Summary,
         offer: Offer,
@@ -100,6 +100,8 @@ pub struct PeerState {
     pub is_voter: bool,
     /// Such a box confirms nothing, so it must not stay in the quorum.
     pub is_save_failing: bool,
+    /// Unlike a blank card, such a box may yet find a confirmed entry on its flash.
+    pub has_unread_segment: bool,
     /// How long the peer has been current, if it is.
     pub current_duration: Option<Duration>,
 }
@@ -109,11 +111,13 @@ type EncodedPeerState = (u8, Option<Duration>);
 
 const VOTER_FLAG: u8 = 1;
 const SAVE_FAILING_FLAG: u8 = 2;
+const UNREAD_SEGMENT_FLAG: u8 = 4;
 
 impl From<PeerState> for EncodedPeerState {
     fn from(state: PeerState) -> Self {
         let flags = u8::from(state.is_voter) * VOTER_FLAG
-            + u8::from(state.is_save_failing) * SAVE_FAILING_FLAG;
+            + u8::from(state.is_save_failing) * SAVE_FAILING_FLAG
+            + u8::from(state.has_unread_segment) * UNREAD_SEGMENT_FLAG;
         (flags, state.current_duration)
     }
 }
@@ -123,6 +127,7 @@ impl From<EncodedPeerState> for PeerState {
         Self {
             is_voter: flags & VOTER_FLAG != 0,
             is_save_failing: flags & SAVE_FAILING_FLAG != 0,
+            has_unread_segment: flags & UNREAD_SEGMENT_FLAG != 0,
             current_duration,
         }
     }

@@ -72,7 +72,7 @@ impl Log {
         let members = directory.list_members();
         let mut replica = Replica::new(stored.blobs, members, platform.fork_rng());
         replica.restore_entries(stored.entries);
-        replica.is_voter = stored.segments.is_voter();
+        replica.update_flash_state(&stored.segments);
         let inner = Inner {
             platform: platform.clone(),
             transport: transport.clone(),
@@ -175,6 +175,7 @@ impl Log {
         let results = self.insert_entries(None, entries, blobs);
         self.save_entries(entries.iter().map(|entry| entry.id()))
             .await?;
+        self.repair_blobs(blobs).await?;
         results
             .into_iter()
             .try_for_each(|result| result.map(drop))?;
@@ -197,10 +198,13 @@ impl Log {
     }
 
     pub(super) fn get_peer_state(&self) -> PeerState {
+        let current_duration = self.inner.currency.get_current_duration();
+        let replica = self.lock_replica();
         PeerState {
-            is_voter: self.is_voter(),
-            is_save_failing: self.is_save_failing(),
-            current_duration: self.inner.currency.get_current_duration(),
+            is_voter: replica.is_voter,
+            is_save_failing: replica.is_save_failing,
+            has_unread_segment: replica.has_unread_segment,
+            current_duration,
         }
     }
 

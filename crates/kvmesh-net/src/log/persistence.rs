@@ -123,6 +123,20 @@ impl Log {
         result
     }
 
+    /// Writes those of a command's `blobs` again whose files are damaged. Peers download from the
+    /// file, which is the only copy once the command ends.
+    pub(super) async fn repair_blobs(&self, blobs: &[Bytes]) -> io::Result<()> {
+        for bytes in blobs {
+            let blob = BlobRef::compute(bytes);
+            if self.has_blob(&blob) && !matches!(self.read_blob_for_sync(&blob).await, Ok(Some(_)))
+            {
+                self.insert_entries(None, &[], std::slice::from_ref(bytes));
+                self.flush().await?;
+            }
+        }
+        Ok(())
+    }
+
     /// Makes the entries `ids` durable, and those of their blobs that this box has.
     pub(crate) async fn save_entries(
         &self,
@@ -188,8 +202,7 @@ impl Log {
         result
     }
 
-    /// Records on flash that this log has every confirmed entry, and may answer quorum reads. It
-    /// does so only while all its segments are readable.
+    /// Records on flash that this log has every confirmed entry, and may answer quorum reads.
     pub async fn mark_voter(&self) -> io::Result<()> {
         self.save(true).await
     }
@@ -234,21 +247,23 @@ impl Log {
                 .unsaved_ids
                 .retain(|id| !ids.contains(id) && !saved_ids.contains(id));
             replica.loaded_ids.retain(|id| !saved_ids.contains(id));
-            replica.is_voter = segments.is_voter();
+            replica.update_flash_state(&segments);
         }
-        // An unread segment may have the entry of any blob.
-        if segments.unread_indices.is_empty() {
-            self.delete_blobs(&retained_blobs).await;
-        }
+        let has_all_entries = segments.is_voter() && segments.unread_indices.is_empty();
+        self.delete_blobs(&retained_blobs, has_all_entries).await;
         blob_result
     }
 
-    /// `retained_blobs` are those of the entries on flash.
-    async fn delete_blobs(&self, retained_blobs: &BTreeSet<BlobRef>) {
+    /// `retained_blobs` are those of the entries on flash. The unclaimed blobs stay until this box
+    /// `has_all_entries`, both its own and the confirmed ones.
+    async fn delete_blobs(&self, retained_blobs: &BTreeSet<BlobRef>, has_all_entries: bool) {
         let deleted_blobs: Vec<_> = {
             let replica = &mut *self.lock_replica();
+            (replica.unclaimed_blobs)
+                .retain(|blob| !has_all_entries && !retained_blobs.contains(blob));
             let is_dropped = |blob: &BlobRef| !retained_blobs.contains(blob);
             let mut blobs: Vec<_> = replica.blobs.keys().copied().filter(is_dropped).collect();
+            blobs.retain(|blob| !replica.unclaimed_blobs.contains(blob));
             if !blobs.is_empty() {
                 // Entries may have arrived during the save.
                 let current_blobs = replica.list_retained_blobs();
@@ -323,7 +338,7 @@ impl Log {
                 if !segments.unread_indices.contains(&index) {
                     let mut replica = self.lock_replica();
                     replica.restore_entries(entries);
-                    replica.is_voter = segments.is_voter();
+                    replica.update_flash_state(&segments);
                     drop(replica);
                     self.notify_change();
                 }

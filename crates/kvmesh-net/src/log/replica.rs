@@ -15,6 +15,7 @@ use kvmesh_records::Member;
 use rand::rngs::StdRng;
 
 use super::names::ReceiverBudget;
+use super::segments::Segments;
 
 /// The order of downloads: what requests insert comes before what only a rollback needs.
 const PUBLISHED_TEXT_RANK: u8 = 0;
@@ -78,6 +79,10 @@ pub(super) struct Replica {
     /// Newest first.
     pub rejections: VecDeque<(EntryId, Rejection)>,
     pub is_voter: bool,
+    pub has_unread_segment: bool,
+    /// The files that a start has found, and that no entry has required since. A damaged, lost or
+    /// unread segment may have had the entry of any of them.
+    pub unclaimed_blobs: BTreeSet<BlobRef>,
     /// Whether the last attempt to write the unsaved entries and blobs has failed.
     pub is_save_failing: bool,
     members: Arc<[Arc<Member>]>,
@@ -94,6 +99,7 @@ impl Replica {
             machine: SyncMachine::new(compute_set_digest(&register), rng),
             register,
             downloads: BlobDownloads::default(),
+            unclaimed_blobs: stored_blobs.iter().copied().collect(),
             blobs: stored_blobs
                 .into_iter()
                 .map(|blob| (blob, BlobState::Loaded))
@@ -106,6 +112,7 @@ impl Replica {
             loaded_ids: BTreeSet::new(),
             rejections: VecDeque::new(),
             is_voter: false,
+            has_unread_segment: false,
             is_save_failing: false,
             members: Arc::default(),
             name_budget: ReceiverBudget::new(),
@@ -116,6 +123,12 @@ impl Replica {
         replica.register.set_members(members.clone());
         replica.set_members(members);
         replica
+    }
+
+    /// Call after each change of `segments`.
+    pub fn update_flash_state(&mut self, segments: &Segments) {
+        self.is_voter = segments.is_voter();
+        self.has_unread_segment = segments.has_unread_segment();
     }
 
     /// Inserts entries from this box's flash.

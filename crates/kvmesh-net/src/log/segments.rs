@@ -34,7 +34,7 @@ struct Manifest {
 pub(super) struct Segments {
     ids_by_index: BTreeMap<u64, Vec<EntryId>>,
     next_index: u64,
-    /// The segments whose read failed.
+    /// The segments whose read failed. Their files stay, because one may have a last copy.
     pub unread_indices: BTreeSet<u64>,
     /// Replaced segments whose removal failed. The next save repeats it.
     undeleted_indices: Vec<u64>,
@@ -132,7 +132,21 @@ impl Segments {
 
     /// Whether the flash has the whole log of a voter.
     pub fn is_voter(&self) -> bool {
-        self.unread_indices.is_empty() && self.may_be_voter()
+        !self.has_unread_segment() && self.may_be_voter()
+    }
+
+    /// Whether the log includes a segment that could not be read.
+    pub fn has_unread_segment(&self) -> bool {
+        self.iter_required_unread_indices().next().is_some()
+    }
+
+    /// Omits the segments that a later manifest has dropped.
+    fn iter_required_unread_indices(&self) -> impl Iterator<Item = &u64> {
+        self.unread_indices.iter().filter(|index| {
+            self.latest.as_ref().is_none_or(|(latest_index, manifest)| {
+                *index > latest_index || manifest.earlier_indices.contains(index)
+            })
+        })
     }
 
     fn may_be_voter(&self) -> bool {
@@ -145,7 +159,8 @@ impl Segments {
     }
 
     /// Durably adds `new_ids` to the segments, and drops from those that it rewrites the entries
-    /// that `stored_entries` lacks. Returns the IDs that it has written.
+    /// that `stored_entries` lacks. Returns the IDs that it has written. With `marks_voter`, other
+    /// boxes have supplied the confirmed entries of the unread segments, so the manifest drops those.
     pub async fn save(
         &mut self,
         disk: &dyn Disk,
@@ -164,7 +179,8 @@ impl Segments {
             replaced_indices.push(*index);
         }
         ids.retain(|id| stored_entries.contains_key(id));
-        let earlier_indices = self.ids_by_index.keys().chain(&self.unread_indices);
+        let unread_indices = self.iter_required_unread_indices().filter(|_| !marks_voter);
+        let earlier_indices = self.ids_by_index.keys().chain(unread_indices);
         let manifest = Manifest {
             is_voter: marks_voter || self.may_be_voter(),
             entry_count: ids.len() as u64,

@@ -18,7 +18,11 @@ pub(super) const RESPONSE_DELAY: Duration = Duration::from_millis(600);
 
 impl Replica {
     /// Returns the blob without which the entry `id` does not count as stored.
-    fn get_awaited_blob(&self, id: &EntryId, blobless_ids: &[EntryId]) -> Option<BlobRef> {
+    pub(super) fn get_awaited_blob(
+        &self,
+        id: &EntryId,
+        blobless_ids: &[EntryId],
+    ) -> Option<BlobRef> {
         let blob = self.register.get(id)?.blob()?;
         (self.is_required(&blob) && !blobless_ids.contains(id)).then_some(blob)
     }

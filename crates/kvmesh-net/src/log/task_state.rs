@@ -56,7 +56,14 @@ pub(super) struct PendingPush {
 }
 
 /// A peer has a queue while a task polls it.
-pub(super) type StoreQueues = BTreeMap<NodeId, VecDeque<(EntryId, oneshot::Sender<StoreStatus>)>>;
+pub(super) type StoreQueues = BTreeMap<NodeId, VecDeque<PendingStore>>;
+
+pub(super) struct PendingStore {
+    pub id: EntryId,
+    /// Whether the entry counts as stored without a blob that this box lacks.
+    pub may_omit_blob: bool,
+    pub sender: oneshot::Sender<StoreStatus>,
+}
 
 #[derive(Default)]
 pub(super) struct TemplateTexts {

@@ -28,8 +28,8 @@ pub use protocol::{
 };
 pub(crate) use reconfiguration::MAX_PROBED_BOX_COUNT;
 pub use requests::{
-    Snapshot, fetch_blob, fetch_context_sizes, fetch_snapshot, probe_boxes, read_quorum,
-    restore_change,
+    Snapshot, fetch_blob, fetch_context_sizes, fetch_snapshot, probe_boxes, probe_quorum,
+    read_quorum, restore_change,
 };
 pub use site::{
     DirectSession, MAX_CONCURRENT_ZONE_COUNT, SiteReport, ZoneFailure, ZoneSession,

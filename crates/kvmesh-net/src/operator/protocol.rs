@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::identity::{NodeId, PublicKey};
+use kvmesh_log::sync::PeerState;
 use kvmesh_log::templates::EditBase;
 use kvmesh_log::zones::DeferredRevocation;
 use kvmesh_log::{BlobRef, Change, Entry, EntryError, EntryId, ZoneId};
@@ -87,6 +88,8 @@ pub enum Request {
     GetContextSizes,
     /// Merges the member list with that of nine in ten members.
     ReadAllMembers,
+    /// Like [`Request::Probe`], but is answered with [`Response::States`]. 0.8.0 lacks it.
+    ProbeStates(Vec<NodeId>),
 }
 
 /// Boxes with one context size.
@@ -124,6 +127,7 @@ pub enum Response {
     Gateways(Vec<(SocketAddr, NodeId)>),
     Route(Route),
     ContextSizes(Vec<ContextGroup>),
+    States(Vec<(NodeId, PeerState)>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

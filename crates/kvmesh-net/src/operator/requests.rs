@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
-use kvmesh_log::quorum::ActiveSets;
+use kvmesh_log::quorum::{ActiveSets, Goal, QuorumTracker};
 use kvmesh_log::roster::list_closures;
 use kvmesh_log::{BlobRef, Change, Entry, Register, ZoneId};
 use kvmesh_records::MeshView;
@@ -111,6 +111,29 @@ pub async fn probe_boxes(
         Response::Boxes(ids) => Ok(ids),
         _ => Err(create_type_error()),
     }
+}
+
+/// Returns a tracker with the responses of those members of `active` that can write the log.
+pub async fn probe_quorum(
+    target: &impl ChangeTarget,
+    active: ActiveSets,
+) -> Result<QuorumTracker, ChangeError> {
+    let ids = Vec::from_iter(active.collect_members());
+    let mut tracker = QuorumTracker::new(Goal::Write, active);
+    match target.send_request(Request::ProbeStates(ids.clone())).await {
+        Ok(Response::States(states)) => {
+            for (id, state) in states {
+                tracker.record_state(id, state);
+            }
+        }
+        // A box of 0.8.0 tells only which members respond.
+        _ => {
+            for id in probe_boxes(target, ids).await? {
+                tracker.record_response(id, true);
+            }
+        }
+    }
+    Ok(tracker)
 }
 
 pub(super) fn create_type_error() -> ChangeError {

@@ -3,7 +3,7 @@
 use clap::{Args, Subcommand};
 use futures::executor::block_on;
 use kvmesh_log::quorum::{compute_read_size, compute_write_size};
-use kvmesh_net::operator::probe_boxes;
+use kvmesh_net::operator::probe_quorum;
 use serde_json::json;
 
 use super::journal::warn_if_unsaved;
@@ -93,8 +93,10 @@ fn print_quorum(client: &Client, output: Output) -> anyhow::Result<()> {
     let snapshot = fetch_snapshot(client)?;
     let boxes = snapshot.members_view.get_members();
     let (mut texts, mut results) = (Vec::new(), Vec::new());
-    for set in snapshot.get_active_sets().sets {
-        let responsive_ids = block_on(probe_boxes(client, set.members.clone()))?;
+    let tracker = block_on(probe_quorum(client, snapshot.get_active_sets()))?;
+    for set in &tracker.active_sets().sets {
+        let mut responsive_ids = set.members.clone();
+        responsive_ids.retain(|id| tracker.is_counted(set, id));
         let mut members = Vec::new();
         for id in &set.members {
             let member = boxes.iter().find(|member| member.id == *id);
@@ -110,6 +112,7 @@ fn print_quorum(client: &Client, output: Output) -> anyhow::Result<()> {
         for (label, id, is_responsive) in members {
             let state = match (label, is_responsive) {
                 (_, true) => "responds",
+                _ if tracker.is_voter(id).is_some() => "has yet to catch up",
                 (Some(_), false) => "silent or cannot write",
                 (None, false) => "revoked or not listed",
             };

@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::{join_all, join3};
 use kvmesh_core::identity::NodeId;
 use kvmesh_net::mesh::Mesh;
+use kvmesh_net::operator::probe_quorum;
 use kvmesh_node::Node;
 use kvmesh_platform::Disk;
 use parking_lot::Mutex;
@@ -63,17 +64,18 @@ impl ProbeResult {
         // Only a box without neighbors needs its join addresses.
         let join_addresses = join_addresses.iter().filter(|_| neighbors.is_empty());
         let join_probes = join_addresses.map(|address| probe_address(mesh, *address));
-        let quorum_members = Vec::from_iter(mesh.log().get_active_sets().collect_members());
-        let (neighbor_outcomes, join_outcomes, responsive_ids) = join3(
+        let (neighbor_outcomes, join_outcomes, tracker) = join3(
             join_all(neighbor_probes),
             join_all(join_probes),
-            mesh.probe_boxes(&quorum_members),
+            probe_quorum(mesh, mesh.log().get_active_sets()),
         )
         .await;
-        result.silent_quorum_members = quorum_members;
-        result
-            .silent_quorum_members
-            .retain(|id| !responsive_ids.contains(id));
+        if let Ok(tracker) = tracker {
+            for set in &tracker.active_sets().sets {
+                let silent_ids = set.members.iter().filter(|id| !tracker.is_counted(set, id));
+                result.silent_quorum_members.extend(silent_ids);
+            }
+        }
         result.neighbor_outcomes.extend(neighbor_outcomes);
         result.join_outcomes = join_outcomes;
         result

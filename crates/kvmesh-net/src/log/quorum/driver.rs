@@ -143,10 +143,12 @@ impl Log {
                     let mut peers = vec![self.local_id()];
                     peers.extend(self.select_members(&tracker, is_urgent, elapsed));
                     peers.retain(|id| !membership.revoked_ids.contains(id));
-                    // A blank card may have caught up since its last response.
+                    // A blank card may have caught up since its last response, or a segment been read.
                     peers.retain(|id| {
-                        tracker.is_voter(id).is_none()
-                            || (error.silent_members.contains(id) && !round.responses[id].is_voter)
+                        round.responses.get(id).is_none_or(|state| {
+                            state.has_unread_segment
+                                || (error.silent_members.contains(id) && !state.is_voter)
+                        })
                     });
                     if error.silent_members.is_empty() {
                         let others = self.select_other_boxes(&options, elapsed).into_iter();
@@ -171,7 +173,7 @@ impl Log {
                     round.running_ids.remove(&peer);
                     round.finished_ids.insert(peer);
                     if let Some(state) = state {
-                        tracker.record_response(peer, state.is_voter);
+                        tracker.record_state(peer, state);
                         round.responses.insert(peer, state);
                         round.response_times.extend((peer != self.local_id()).then_some(response_time));
                     }

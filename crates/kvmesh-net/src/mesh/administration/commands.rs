@@ -40,6 +40,10 @@ impl ChangeTarget for Mesh {
                 check_length("ids", &ids, MAX_PROBED_BOX_COUNT)?;
                 return Ok(Response::Boxes(self.probe_boxes(&ids).await));
             }
+            Request::ProbeStates(ids) => {
+                check_length("ids", &ids, MAX_PROBED_BOX_COUNT)?;
+                return Ok(Response::States(self.probe_states(&ids).await));
+            }
             Request::Read {
                 timeout,
                 excluded_ids,
@@ -109,12 +113,25 @@ impl Mesh {
 
     /// Returns the text of `error` with the labels of the silent members, and the remedy.
     pub fn describe_missing_quorum(&self, error: &NoQuorum) -> String {
+        self.describe_failure(error, &[])
+    }
+
+    /// Like [`Self::describe_missing_quorum`]. `excluded_ids` are about to be revoked, and were not asked.
+    fn describe_failure(&self, error: &NoQuorum, excluded_ids: &[NodeId]) -> String {
         let describe_box = |id: &NodeId| match self.get_member(id) {
             Some(member) => format!("{:?}", member.label),
             None if self.is_revoked(id) => format!("{id:?} (revoked)"),
             None => format!("{id:?} (not listed)"),
         };
-        match Vec::from_iter(error.silent_members.iter().map(describe_box)).join(", ") {
+        let (excluded, silent): (Vec<_>, Vec<_>) =
+            (error.silent_members.iter()).partition(|id| excluded_ids.contains(id));
+        let [excluded, silent] = [excluded, silent]
+            .map(|ids| Vec::from_iter(ids.into_iter().map(describe_box)).join(", "));
+        let exclusion = match excluded.is_empty() {
+            true => String::new(),
+            false => format!(", not counting {excluded}, which this command removes"),
+        };
+        match silent {
             _ if error.required_count == MIN_COPY_COUNT
                 && self.get_members().len() < MIN_COPY_COUNT
                 && !self.log().get_active_sets().is_named() =>
@@ -125,10 +142,10 @@ impl Mesh {
                 )
             }
             boxes if boxes.is_empty() => format!(
-                "{error}; `kvmesh status --building` lists the boxes that are down. Repeat the command once they are running"
+                "{error}{exclusion}; `kvmesh status --building` lists the boxes that are down. Repeat the command once they are running"
             ),
             boxes => format!(
-                "{error}; these are silent or have yet to catch up: {boxes}. Repeat the command once they are running. \
+                "{error}{exclusion}; these are silent or have yet to catch up: {boxes}. Repeat the command once they are running. \
                  If they are gone for good, the operator must run `kvmesh quorum recover`"
             ),
         }
@@ -181,7 +198,7 @@ impl Mesh {
         let result = self.log().reach_quorum(options, read_peer).await;
         result
             .map(drop)
-            .map_err(|error| self.convert_quorum_error(error))
+            .map_err(|error| ChangeError::NoQuorum(self.describe_failure(&error, excluded_ids)))
     }
 
     /// Joins are not confirmed, so no quorum has them all, and two near peers serve as well.
@@ -346,10 +363,16 @@ impl Mesh {
 
     /// Merges the log with the boxes `ids`, and returns those that respond and can write it.
     pub async fn probe_boxes(&self, ids: &[NodeId]) -> Vec<NodeId> {
+        let states = self.probe_states(ids).await;
+        states.into_iter().map(|(id, _)| id).collect()
+    }
+
+    async fn probe_states(&self, ids: &[NodeId]) -> Vec<(NodeId, PeerState)> {
         let _exemption = self.transport().create_breaker_exemption();
         let probes = ids.iter().map(|&id| async move {
             let result = timeout(PROBE_TIMEOUT, self.log().probe_peer(id)).await;
-            (!result.ok()??.is_save_failing).then_some(id)
+            let state = result.ok()??;
+            (!state.is_save_failing).then_some((id, state))
         });
         join_all(probes).await.into_iter().flatten().collect()
     }
