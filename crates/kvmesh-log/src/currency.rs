@@ -14,6 +14,8 @@ use serde::{Deserialize, Serialize};
 use crate::quorum::{ActiveSets, MIN_COPY_COUNT};
 
 #[cfg(test)]
+mod histories;
+#[cfg(test)]
 mod tests;
 
 /// Requests wait for at most this long after a start or a pause.

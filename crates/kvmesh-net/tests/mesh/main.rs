@@ -29,6 +29,7 @@ mod sparse_groups;
 mod template_import;
 mod template_lookup;
 mod traffic;
+mod without_set;
 mod zones;
 
 use bytes::Bytes;

@@ -249,3 +249,17 @@ fn hung_read_or_write_of_the_endpoint_file_does_not_block_the_start() {
         assert!(line.unwrap().unwrap().unwrap().contains("url"), "{name}");
     }
 }
+
+#[test]
+fn box_without_its_identity_or_records_flags_answers_of_the_base_model() {
+    for name in ["identity", "records"] {
+        let mut test_box = TestBox::start_member("1A", None);
+        test_box.stop_process(Signal::TERM);
+        test_box.run_without_directory(name, |test_box| {
+            test_box.start_process();
+            let response = test_box.post_json(CHAT_PATH, &create_chat_request("text", "question"));
+            let summary = &response.parse_json()["kvmesh"];
+            assert_eq!(summary["is_template_current"], false, "{summary}");
+        });
+    }
+}
