@@ -18,7 +18,6 @@ from bench.harness.lab_mesh import MODEL_PATH
 CASE_DIRECTORY = Path(__file__).parent / "known_issues"
 # These have `should_panic`, and run with the other Rust tests.
 RUST_TESTS = {
-    "W350": "known_issue_blank_box_at_the_only_join_address_is_current_only_with_the_confirmed_template",
     "P6": "known_issue_full_default_cache_on_a_slow_card_is_advertised_within_60_s_of_a_power_cut",
     "P102": "known_issue_transfer_fills_a_fast_link_that_reorders_packets",
     "P53": "known_issue_first_delta_leaves_a_box_that_begins_to_lose_90_percent_in_a_large_mesh",

@@ -392,18 +392,14 @@ async fn request_template_on_blank_box(seed: u64, index: usize, join_indices: &[
     tokio::join!(connect, request);
 }
 
-/// W350
 #[test]
-#[should_panic(expected = "box 6 is current without the confirmed template")]
-fn known_issue_blank_box_with_blank_join_addresses_is_current_only_with_the_confirmed_template() {
+fn blank_box_with_blank_join_addresses_is_current_only_with_the_confirmed_template() {
     for (index, join_indices) in [(6, &[0, 1][..]), (0, &[0, 1]), (6, &[0])] {
         run_with_seeds(async |seed| request_template_on_blank_box(seed, index, join_indices).await);
     }
 }
 
-/// W350
 #[test]
-#[should_panic(expected = "box 0 is current without the confirmed template")]
-fn known_issue_blank_box_at_the_only_join_address_is_current_only_with_the_confirmed_template() {
+fn blank_box_at_the_only_join_address_is_current_only_with_the_confirmed_template() {
     run_with_seeds(async |seed| request_template_on_blank_box(seed, 0, &[0]).await);
 }
