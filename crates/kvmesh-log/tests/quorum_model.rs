@@ -1,13 +1,17 @@
 //! Checks every interleaving of a write, a later read, reconfigurations and card failures.
 //!
-//! The register, the active sets and the tracker are the product's. The model adds the order of
+//! The register, the active sets and both trackers are the product's. The model adds the order of
 //! the steps, as in `kvmesh_net::log`, and treats a request and its response as one step.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use kvmesh_core::identity::{KeyPair, NodeId, PublicKey};
+use kvmesh_log::currency::{Currency, CurrencyTracker};
 use kvmesh_log::quorum::{ActiveSets, Goal, Membership, QuorumTracker};
 use kvmesh_log::{Entry, EntryBody, EntryId, Key, Register, SetPhase, Value, ZoneId};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use stateright::{Checker, Model, Property};
 
 const BOX_COUNT: usize = 6;
@@ -33,6 +37,7 @@ enum Weakening {
     OnlyOneHeadCounts,
     OldSetIsSkipped,
     NewSetIsSkipped,
+    ReadWithoutSetCounts,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -42,6 +47,8 @@ struct Scenario {
     has_restored_card: bool,
     has_blank_card: bool,
     delivery: Delivery,
+    /// Whether the reader and the boxes outside the first set have missed its entry.
+    has_boxes_without_set: bool,
 }
 
 /// What the background sync delivers at any time. Each variant multiplies the number of states.
@@ -118,6 +125,17 @@ struct QuorumModel {
     entry_ids: Vec<EntryId>,
     /// By the bits of a log's set entries.
     active_sets: Vec<ActiveSets>,
+    /// Whether a read of each of `active_sets` makes a box current.
+    makes_current: Vec<bool>,
+}
+
+fn is_current_after_read(sets: &ActiveSets) -> bool {
+    let now = Instant::now();
+    let mut tracker = CurrencyTracker::new(now, BOX_COUNT, StdRng::seed_from_u64(1));
+    tracker.begin_request(now);
+    let read = tracker.poll_read(now).unwrap();
+    tracker.handle_read_result(read, sets, now);
+    tracker.currency() == Currency::Current
 }
 
 fn create_id(box_index: usize) -> NodeId {
@@ -159,10 +177,12 @@ impl QuorumModel {
             }
             ActiveSets::from_register(&register, ZoneId::FIRST)
         };
+        let active_sets = Vec::from_iter((0..WRITE_BIT).map(compute_sets));
         Self {
             scenario,
             weakening,
-            active_sets: (0..WRITE_BIT).map(compute_sets).collect(),
+            makes_current: active_sets.iter().map(is_current_after_read).collect(),
+            active_sets,
             entry_ids: entries.iter().map(|entry| entry.id()).collect(),
         }
     }
@@ -232,7 +252,20 @@ impl QuorumModel {
         let Client { step, log, .. } = std::mem::take(&mut state.clients[client_index]);
         state.clients[client_index].step = Step::Done;
         match step {
-            Step::Write => state.clients[READER] = start_client(Step::Read, 0),
+            Step::Write => {
+                state.clients[READER] = start_client(Step::Read, 0);
+                if self.scenario.has_boxes_without_set {
+                    state.clients[READER].log = 0;
+                }
+            }
+            // The box flags its answers until a later read.
+            Step::Read
+                if !self.makes_current[usize::from(log & !WRITE_BIT)]
+                    && !self.has_weakening(Weakening::ReadWithoutSetCounts) =>
+            {
+                state.clients[READER].step = Step::Read;
+                state.clients[READER].log = log;
+            }
             Step::Read => state.has_missed_write = log & WRITE_BIT == 0,
             Step::CatchUp(box_index) => state.logs[usize::from(box_index)] |= log,
             Step::Handover(index) => {
@@ -294,7 +327,10 @@ impl Model for QuorumModel {
         let mut clients = [Client::default(); 5];
         clients[WRITER] = start_client(Step::Write, 0);
         vec![State {
-            logs: [1 << FIRST_SET_INDEX; BOX_COUNT],
+            logs: std::array::from_fn(|index| {
+                let is_member = self.scenario.sets[0].contains(&(index as u8));
+                LogBits::from(is_member || !self.scenario.has_boxes_without_set) << FIRST_SET_INDEX
+            }),
             clients,
             signed_set_entries: 1 << FIRST_SET_INDEX,
             has_restored_card: false,
@@ -314,9 +350,10 @@ impl Model for QuorumModel {
             let required_sets: Vec<_> = tracker.list_required_sets().collect();
             for box_index in 0..BOX_COUNT {
                 let id = create_id(box_index);
-                let is_required = required_sets
-                    .iter()
-                    .any(|(set, _)| set.members.contains(&id));
+                let is_required = !tracker.active_sets().is_named()
+                    || required_sets
+                        .iter()
+                        .any(|(set, _)| set.members.contains(&id));
                 if is_required && tracker.is_voter(&id) != Some(true) {
                     actions.push(Action::Request { client, box_index });
                 }
@@ -442,11 +479,23 @@ fn fixed_set_survives_a_restored_and_a_blank_card() {
         has_restored_card: true,
         has_blank_card: true,
         delivery: Delivery::Completions,
+        has_boxes_without_set: false,
     };
     check_scenario(
         scenario,
         &[Weakening::MajorityConfirms, Weakening::BlankCardVotes],
     );
+}
+
+#[test]
+fn boxes_that_missed_the_first_set_make_no_reader_current() {
+    let scenario = Scenario {
+        sets: &[&[0, 1, 2, 3]],
+        has_restored_card: true,
+        has_boxes_without_set: true,
+        ..Scenario::default()
+    };
+    check_scenario(scenario, &[Weakening::ReadWithoutSetCounts]);
 }
 
 #[test]
@@ -456,6 +505,7 @@ fn reconfiguration_survives_a_restored_card() {
         has_restored_card: true,
         has_blank_card: false,
         delivery: Delivery::InAnyOrder,
+        has_boxes_without_set: false,
     };
     let weakenings = [
         Weakening::DiscoveredSetsAreIgnored,
@@ -483,6 +533,7 @@ fn reconfiguration_survives_a_blank_card_and_a_second_computer_with_background_s
         has_restored_card: false,
         has_blank_card: true,
         delivery: Delivery::InOrder,
+        has_boxes_without_set: false,
     };
     check_scenario(scenario, &[]);
     let scenario = Scenario {
