@@ -5,6 +5,7 @@ mod broadcast;
 mod catch_up;
 mod cluster;
 mod confirmed_changes;
+mod damaged_members;
 mod delivery;
 mod dishonest_member;
 mod freshness;
