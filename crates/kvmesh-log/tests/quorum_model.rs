@@ -543,3 +543,34 @@ fn reconfiguration_survives_a_blank_card_and_a_second_computer_with_background_s
     };
     check_scenario(scenario, &[]);
 }
+
+#[test]
+fn set_of_three_survives_a_restored_card() {
+    let scenario = Scenario {
+        sets: &[&[0, 1, 2]],
+        has_restored_card: true,
+        ..Scenario::default()
+    };
+    check_scenario(scenario, &[Weakening::MajorityConfirms]);
+}
+
+#[test]
+fn two_members_of_three_hand_over_safely_while_no_card_is_restored() {
+    let scenario = Scenario {
+        sets: &[&[0, 1, 2], &[0, 3, 4]],
+        ..Scenario::default()
+    };
+    check_scenario(scenario, &[Weakening::OldSetIsSkipped]);
+}
+
+/// The restored member and the absent one look like a set whose third member has just failed.
+#[test]
+#[should_panic(expected = "a read sees the confirmed write")]
+fn known_limit_handover_by_two_members_of_three_survives_a_restored_card() {
+    let scenario = Scenario {
+        sets: &[&[0, 1, 2], &[0, 1, 3]],
+        has_restored_card: true,
+        ..Scenario::default()
+    };
+    check_scenario(scenario, &[]);
+}

@@ -11,5 +11,8 @@ mod tracker;
 
 pub use selection::{Candidate, select_members};
 pub use sets::{ActiveSets, QuorumSet};
-pub use sizes::{MAX_SET_SIZE, MIN_COPY_COUNT, compute_read_size, compute_write_size, is_at_risk};
+pub use sizes::{
+    MAX_SET_SIZE, MIN_COPY_COUNT, compute_handover_size, compute_read_size, compute_write_size,
+    is_at_risk,
+};
 pub use tracker::{Goal, Membership, NoQuorum, QuorumTracker};

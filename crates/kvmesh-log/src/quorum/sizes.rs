@@ -10,11 +10,18 @@ pub fn compute_read_size(set_size: usize) -> usize {
 }
 
 /// A write quorum shares two members with every read quorum, so one restored card hides nothing.
-/// The exception is a set of three, which could otherwise never replace a dead member.
 pub fn compute_write_size(set_size: usize) -> usize {
     match set_size {
-        0..=3 => compute_read_size(set_size),
+        0 | 1 => 1,
         _ => set_size + 2 - compute_read_size(set_size),
+    }
+}
+
+/// A set of three could otherwise replace a dead member only by a recovery, which is less safe.
+pub fn compute_handover_size(set_size: usize) -> usize {
+    match set_size {
+        3 => compute_read_size(set_size),
+        _ => compute_write_size(set_size),
     }
 }
 

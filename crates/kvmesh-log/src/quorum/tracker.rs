@@ -6,7 +6,7 @@ use kvmesh_core::identity::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::sets::{ActiveSets, QuorumSet};
-use super::sizes::{MIN_COPY_COUNT, compute_read_size, compute_write_size};
+use super::sizes::{MIN_COPY_COUNT, compute_handover_size, compute_read_size, compute_write_size};
 use crate::id::EntryId;
 use crate::sync::PeerState;
 
@@ -44,6 +44,13 @@ pub struct NoQuorum {
     pub required_count: usize,
     /// Those of the set that lacks its quorum. Empty if any further box would help.
     pub silent_members: Vec<NodeId>,
+}
+
+impl NoQuorum {
+    /// Whether the members that have responded suffice to replace the silent ones.
+    pub fn permits_handover(&self) -> bool {
+        self.reached_count >= compute_handover_size(self.reached_count + self.silent_members.len())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -114,6 +121,7 @@ impl QuorumTracker {
         sets.filter(|set| self.goal != Goal::Handover(set.entry_id))
             .map(|set| match self.goal {
                 Goal::Read | Goal::RevocationRead => (set, compute_read_size(set.members.len())),
+                Goal::Handover(_) => (set, compute_handover_size(set.members.len())),
                 _ => (set, compute_write_size(set.members.len())),
             })
     }

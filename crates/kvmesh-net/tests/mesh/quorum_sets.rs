@@ -397,3 +397,21 @@ fn recovery_replaces_a_lost_quorum_and_returning_members_follow() {
         );
     });
 }
+
+#[test]
+fn set_of_three_confirms_only_with_all_members_and_two_replace_the_third() {
+    run_simulation(async {
+        let mut cluster = start_cluster(3).await;
+        add_boxes(&mut cluster, 1).await;
+        cluster.kill_boxes(&[2]);
+        let result = cluster.publish_template(0, "new").await;
+        let Err(ChangeError::Unconfirmed(message)) = result else {
+            panic!("result is {result:?}");
+        };
+        assert!(message.contains("`kvmesh quorum update`"), "{message}");
+        let mesh = &cluster.meshes[0];
+        cluster.operator.update_quorum(mesh).await.unwrap();
+        assert_eq!(cluster.list_quorum_members(), [0, 1, 3]);
+        cluster.publish_template(0, "newer").await.unwrap();
+    });
+}

@@ -1,7 +1,9 @@
 //! Warns of a quorum that is about to fail. Only the operator's commands replace its members.
 
 use kvmesh_core::identity::NodeId;
-use kvmesh_log::quorum::{MIN_COPY_COUNT, QuorumSet, compute_write_size, is_at_risk};
+use kvmesh_log::quorum::{
+    MIN_COPY_COUNT, QuorumSet, compute_handover_size, compute_write_size, is_at_risk,
+};
 use kvmesh_net::mesh::Mesh;
 
 const NO_QUORUM_WARNING: &str = "This box knows no quorum, so it is not current. In a new building, closing the invitation or `kvmesh quorum update` names one.";
@@ -46,6 +48,9 @@ fn describe_risk(set_size: usize, silent_labels: &[String]) -> Option<String> {
             "If {} more fail, no change can be confirmed. Start them, or replace them with `kvmesh quorum update`.",
             spare_count + 1
         ),
+        None if set_size - silent_count >= compute_handover_size(set_size) => {
+            "No change can be confirmed. Start them, or replace them with `kvmesh quorum update`.".into()
+        }
         None => "No change can be confirmed. Start them, or, if they are gone for good, run `kvmesh quorum recover`.".into(),
     };
     Some(format!(

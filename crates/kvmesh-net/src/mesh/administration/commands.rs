@@ -131,6 +131,11 @@ impl Mesh {
             true => String::new(),
             false => format!(", not counting {excluded}, which this command removes"),
         };
+        let remedy = if error.permits_handover() {
+            "update"
+        } else {
+            "recover"
+        };
         match silent {
             _ if error.required_count == MIN_COPY_COUNT
                 && self.get_members().len() < MIN_COPY_COUNT
@@ -146,7 +151,7 @@ impl Mesh {
             ),
             boxes => format!(
                 "{error}{exclusion}; these are silent or have yet to catch up: {boxes}. Repeat the command once they are running. \
-                 If they are gone for good, the operator must run `kvmesh quorum recover`"
+                 If they are gone for good, the operator must run `kvmesh quorum {remedy}`"
             ),
         }
     }
