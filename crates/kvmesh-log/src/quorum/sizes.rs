@@ -41,7 +41,8 @@ mod tests {
             assert_eq!(compute_read_size(set_size) + write_size, set_size + 2);
             assert!(write_size < set_size);
         }
-        assert_eq!([1, 2, 3].map(compute_write_size), [1, 2, 2]);
+        assert_eq!([1, 2, 3].map(compute_write_size), [1, 2, 3]);
+        assert_eq!([1, 2, 3, 4].map(compute_handover_size), [1, 2, 2, 3]);
         assert_eq!([1, 2, 3, 15].map(compute_read_size), [1, 2, 2, 8]);
     }
 
@@ -49,10 +50,8 @@ mod tests {
     fn warning_precedes_the_loss_of_the_write_quorum() {
         for set_size in 3..=MAX_SET_SIZE {
             assert!(!is_at_risk(set_size, 0));
-            assert!(is_at_risk(
-                set_size,
-                set_size - compute_write_size(set_size)
-            ));
+            let tolerated_count = set_size - compute_write_size(set_size);
+            assert!(is_at_risk(set_size, tolerated_count.max(1)));
         }
         assert!(!is_at_risk(15, 2) && is_at_risk(15, 3));
     }

@@ -52,12 +52,17 @@ fn read_takes_8_and_write_9_of_15_members() {
 #[test]
 fn write_needs_three_boxes_or_all_of_a_smaller_mesh() {
     assert!(!has_quorum(
-        &create_tracker(Goal::Write, 0..3, 0..2),
+        &create_tracker(Goal::Write, 0..2, 0..2),
+        4,
+        0..0
+    ));
+    assert!(!has_quorum(
+        &create_tracker(Goal::Write, 0..3, 1..4),
         4,
         0..0
     ));
     assert!(has_quorum(
-        &create_tracker(Goal::Write, 0..3, 1..4),
+        &create_tracker(Goal::Write, 1..3, 1..4),
         4,
         0..0
     ));
