@@ -415,3 +415,20 @@ fn set_of_three_confirms_only_with_all_members_and_two_replace_the_third() {
         cluster.publish_template(0, "newer").await.unwrap();
     });
 }
+
+#[test]
+fn former_members_that_return_together_learn_of_the_recovery_in_their_first_read() {
+    run_simulation(async {
+        let mut cluster = start_cluster(5).await;
+        add_boxes(&mut cluster, 3).await;
+        let former_members = Vec::from_iter(0..5);
+        cluster.kill_boxes(&former_members);
+        let mesh = &cluster.meshes[5];
+        cluster.operator.recover_quorum(mesh).await.unwrap();
+        cluster.publish_template(5, "new").await.unwrap();
+        sleep_seconds(600).await;
+        cluster.start_boxes(&former_members).await;
+        let meshes = cluster.meshes[..5].iter();
+        futures::future::join_all(meshes.map(|mesh| expect_current_text(mesh, "new"))).await;
+    });
+}

@@ -18,6 +18,8 @@ const SPARE_MEMBER_COUNT: usize = 2;
 const WIDENING_INTERVAL: Duration = Duration::from_secs(1);
 /// The other boxes that are asked first: two for the copies beside this box's, and a spare.
 const MIN_OTHER_BOX_COUNT: usize = 3;
+/// The boxes outside the sets that a member's read also asks, without requiring their responses.
+const WITNESS_COUNT: usize = 2;
 /// Covers 600 stopped boxes in 30 s.
 const MAX_RUNNING_COUNT: usize = 128;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -150,6 +152,12 @@ impl Log {
                                 || (error.silent_members.contains(id) && !state.is_voter)
                         })
                     });
+                    let witnesses = self.select_witnesses(options.goal, tracker.active_sets());
+                    peers.extend(
+                        witnesses
+                            .into_iter()
+                            .filter(|id| !round.finished_ids.contains(id)),
+                    );
                     if error.silent_members.is_empty() {
                         let others = self.select_other_boxes(&options, elapsed).into_iter();
                         let mut others: Vec<_> =
@@ -233,6 +241,16 @@ impl Log {
             selected.extend(members);
         }
         selected
+    }
+
+    /// After a recovery, only boxes outside the former set know its successor. The readers outside
+    /// the set ask none, because they are hundreds after a power cut.
+    fn select_witnesses(&self, goal: Goal, active: &ActiveSets) -> Vec<NodeId> {
+        let members = Vec::from_iter(active.collect_members());
+        match goal == Goal::Read && members.contains(&self.local_id()) {
+            true => self.list_likely_peers(WITNESS_COUNT, &members),
+            false => Vec::new(),
+        }
     }
 
     fn select_other_boxes(&self, options: &QuorumOptions, elapsed: Duration) -> Vec<NodeId> {
