@@ -12,6 +12,7 @@ use clap::Args;
 use futures::executor::block_on;
 use kvmesh_core::identity::PublicKey;
 use kvmesh_log::legacy::import_closures;
+use kvmesh_log::quorum::ActiveSets;
 use kvmesh_log::roster::list_closures;
 use kvmesh_log::templates::EditBase;
 use kvmesh_log::{BlobRef, Change, Entry, Key, Register, SetPhase, Value, ZoneId};
@@ -201,11 +202,31 @@ impl OperatorSession {
             "the box lists only {} of the building's boxes, and this computer has seen no member list, so the box may have a new or old card; {LOST_MEMBERS_ADVICE}",
             view.get_members().len()
         );
+        if known_members.is_none() {
+            self.print_unknown_quorum();
+        }
         let known_members = known_members.unwrap_or_default();
         known_members.check_quorum(view).map_err(add_advice)?;
         self.operator.known_members = known_members.into();
         record_members(journal, view);
         Ok(())
+    }
+
+    /// To a computer without history, a set that a recovery has replaced looks like the present one.
+    /// The command's own question follows.
+    fn print_unknown_quorum(&self) {
+        let ids = ActiveSets::from_register(&self.register, self.zone).collect_members();
+        if ids.is_empty() {
+            return;
+        }
+        let members = self.members_view.get_members();
+        let quorum_members = members.iter().filter(|member| ids.contains(&member.id));
+        eprintln!(
+            "This computer has seen no member list. The box lists {} boxes, and the quorum {:?}. \
+             If `kvmesh quorum recover` has replaced those, the building would not get your change.",
+            members.len(),
+            Vec::from_iter(quorum_members.map(|member| &member.label))
+        );
     }
 
     /// Such boxes keep their templates, and keep serving a revoked box.

@@ -164,3 +164,25 @@ fn closure_expels_strangers_that_block_the_quorum() {
     assert_eq!(get_text(&boxes[2]), "old");
     boxes[1].publish_text("new", &[&key_option]);
 }
+
+#[test]
+fn computer_without_history_is_shown_the_quorum_once() {
+    let boxes = start_boxes(3);
+    boxes[0].name_quorum_set(3);
+    let [path, copy_path] =
+        ["quorum.key", "copy.key"].map(|name| boxes[0].directory.path().join(name));
+    std::fs::copy(path, &copy_path).unwrap();
+    let arguments = [
+        "quorum",
+        "update",
+        &format!("--operator-key={}", copy_path.display()),
+    ];
+    for is_shown in [true, false] {
+        let (_, stderr) = boxes[0].run_text_command(&arguments);
+        assert_eq!(
+            stderr.contains("lists 3 boxes, and the quorum ["),
+            is_shown,
+            "{stderr}"
+        );
+    }
+}
