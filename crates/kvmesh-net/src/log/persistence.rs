@@ -76,7 +76,7 @@ impl Log {
             .await
     }
 
-    async fn read_blob_with_priority(
+    pub(super) async fn read_blob_with_priority(
         &self,
         blob: &BlobRef,
         priority: ReadPriority,

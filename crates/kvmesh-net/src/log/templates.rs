@@ -9,6 +9,7 @@ use kvmesh_log::client_profiles::{PublishedProfile, list_available_profiles};
 use kvmesh_log::templates::{PublishedTemplate, TemplateEntries, list_template_names};
 use kvmesh_log::zones::Zone;
 use kvmesh_log::{BlobRef, Entry, Key, NameHash, Register, TextBlob};
+use kvmesh_platform::ReadPriority;
 use tokio::time::timeout;
 
 use super::handle::Log;
@@ -108,6 +109,10 @@ impl Log {
     /// Reads the texts of the current entries from flash, and frees the replaced ones. Returns false
     /// if a read has failed. The future may be dropped.
     pub async fn load_templates(&self) -> bool {
+        self.load_texts(ReadPriority::Prompt).await
+    }
+
+    async fn load_texts(&self, priority: ReadPriority) -> bool {
         let TemplateTexts { texts, load_lock } = &self.inner.template_texts;
         let _guard = load_lock.lock().await;
         let mut failed_blobs = BTreeSet::new();
@@ -125,7 +130,7 @@ impl Log {
                 return failed_blobs.is_empty();
             }
             for entry in entries {
-                match (get_text_ref(&entry), self.read_text(&entry).await) {
+                match (get_text_ref(&entry), self.read_text(&entry, priority).await) {
                     (Some(text_ref), Some(text)) => _ = texts.lock().insert(text_ref, text),
                     _ => failed_blobs.extend(entry.blob()),
                 }
@@ -153,8 +158,8 @@ impl Log {
             .collect()
     }
 
-    async fn read_text(&self, entry: &Entry) -> Option<TextBlob> {
-        let result = self.read_blob(&entry.blob()?).await;
+    async fn read_text(&self, entry: &Entry, priority: ReadPriority) -> Option<TextBlob> {
+        let result = self.read_blob_with_priority(&entry.blob()?, priority).await;
         let blob = result
             .inspect_err(|error| tracing::warn!(%error, "cannot read a template's text"))
             .ok()??;
@@ -169,7 +174,8 @@ impl Log {
         let mut changes = self.subscribe();
         let mut previous_texts = Default::default();
         loop {
-            let is_complete = self.load_templates().await;
+            // A read outside the disk's queues would be a third operation ahead of a prompt's.
+            let is_complete = self.load_texts(ReadPriority::Upload).await;
             let texts = (self.get_published_templates(), self.get_client_profiles());
             if texts != previous_texts {
                 previous_texts = texts;
