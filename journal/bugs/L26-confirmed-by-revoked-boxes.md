@@ -15,3 +15,7 @@ sends any that the box lacks ahead of each change. A closure that it has merely 
 
 **Follow-up.** An independent model that tested this fix found the same loss through boxes that another computer had expelled. Seen closures are therefore stored too, once a
 change through their box is confirmed: `change_is_refused_through_a_box_that_the_computer_has_seen_expelled`.
+
+**After a recovery,** an independent test (`quorum/revoked_boxes_confirm_edit`) confirmed an edit on the isolated former set, from a computer with only the key.
+Such a computer now prints the member count and the quorum before the command's question (`computer_without_history_is_shown_the_quorum_once`), and the guide says to erase lost members.
+A question of its own would have broken the guide's sessions. [No program can detect the case](../quorum-evidence.md#what-remains).

@@ -1,0 +1,42 @@
+# Only a read of a named set makes a box current
+
+## The problem
+
+0.8.0 took missing evidence for success. A box without a set counted any three boxes as a quorum, a fallback counted as a read, and a member counted without its text or with an unread segment.
+Independent tests showed wrong answers or losses for each ([W350](bugs/W350-blank-join-address.md), [W537](bugs/W537-fallback-gives-404.md), [L500](bugs/L500-confirmed-without-text.md), [W539](bugs/W539-unread-segment-is-current.md)).
+
+## The rules
+
+1. `CurrencyTracker::handle_read_result` makes a box current only if the read's sets are named. Any other result ends waits and selects links as before, and is not retried. The first set starts another read.
+2. A name is absent only after such a read that began after the request. With sharing off no request may start one, so the wait for the spread still has to suffice.
+3. `QuorumTracker` counts a member only for what its flash has.
+
+Both trackers have no I/O. `currency/histories.rs` checks the first after every sequence of six events, and the quorum model now asks it whether a read counts.
+
+| Model scenario | States | Weakened rule, and the states until its counterexample |
+| --- | ---: | --- |
+| Four members and a restored card; the reader and two boxes lack the set | 79 | A read without a set counts: 17 |
+| Three members and a restored card | 27 | A majority confirms: 13 |
+
+## Options
+
+- **A timer** (`4d253ca6`, reverted) waited 58 s for a first entry. No timer tells blank cards from a new building, and the longer reads failed five simulated tests. Those pass with rule 1, which changes no packet before the first set.
+- **A majority of the listed members without a set** fails for blank cards, which list only each other.
+- **Confirming no name without a set** would leave residents without names until the operator's first command.
+- **A set in every test cluster** would have removed the tests' coverage of buildings without one. Only the 22 tests that failed changed.
+- **Replacing a dead member of three before each change** would keep such changes confirmed, but every edit would then take the handover's risk below. The operator's `quorum update` takes it once.
+- **Two more boxes in every read** would also cover the non-members that return with a former set. It was not built, because 600 readers would discover paths to them after a power cut.
+- **Deleting an unread segment after a read** would lose a last copy to a transient error.
+
+## What remains
+
+Each argument names two histories that look the same to the boxes that decide. Any rule that refuses the bad one also refuses the ordinary one.
+
+- **A handover by two of three.** A and B replace {A, B, C} while C is off, and the new set confirms an edit. B gets its earlier card, and starts with C, cut off from the others.
+  Their flash and messages equal those of a building whose A has just failed. So either one failed member blocks every read, or it blocks the handover, or this read misses the edit.
+  Blocking the handover leaves only a recovery, which has the same gap without any restored card. The model finds the history in `known_limit_handover_by_two_members_of_three_survives_a_restored_card`, and none without the restored card.
+- **A former set after a recovery (W404, L26).** A recovery writes nothing to a quorum of the old set. If those boxes then reach no box that knows of it, they see what they would see after a power cut in which the other boxes stay off.
+  A computer with only the key adds no information. Refusing would make every read and write need boxes outside the set, and the boxes that joined later can be unknown to the old one.
+  With working links, a member learns of the recovery unless both boxes that it asks have missed it or are silent. A non-member that returns with them can read the old set before they have.
+- **The first set** can miss a resident's change that three boxes have confirmed behind a partition: its members' flash and messages are those of a building without that change. It arrives when the partition heals.
+- **A set of one** on an old card cannot tell that the building has grown, if its join addresses are its own.
