@@ -43,6 +43,7 @@ Each file records one design decision: the problem, every option with its number
 - [Templates as entries of a multi-value register](register.md)
 - [One sync protocol](sync.md)
 - [A fixed quorum confirms changes](quorum.md)
+- [Only a read of a named set makes a box current](quorum-evidence.md)
 - [Zones and gateways](zones.md)
 - [Rollouts: waves, and the switch on a box](rollouts.md)
 - [Distributing a rollout's files](rollout-distribution.md)

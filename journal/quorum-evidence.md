@@ -24,7 +24,7 @@ Both trackers have no I/O. `currency/histories.rs` checks the first after every 
 - **A majority of the listed members without a set** fails for blank cards, which list only each other.
 - **Confirming no name without a set** would leave residents without names until the operator's first command.
 - **A set in every test cluster** would have removed the tests' coverage of buildings without one. Only the 22 tests that failed changed.
-- **Replacing a dead member of three before each change** would keep such changes confirmed, but every edit would then take the handover's risk below. The operator's `quorum update` takes it once.
+- **Replacing a dead member of three before each change** would keep such changes confirmed, but every edit would then take the handover's risk below. Only `quorum update` and a closure take it. The guide's test showed that a closure must, because it admits the successor of a dead box.
 - **Two more boxes in every read** would also cover the non-members that return with a former set. It was not built, because 600 readers would discover paths to them after a power cut.
 - **Deleting an unread segment after a read** would lose a last copy to a transient error.
 

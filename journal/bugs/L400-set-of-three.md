@@ -6,6 +6,6 @@
 
 **Fix.** A write needs all three. Two still hand over, and [the rule](../quorum-evidence.md) shows why that gap must stay.
 
-**Cost.** While one of three members is off, a change exits with 3 even if other boxes run. `quorum update` replaces the member.
+**Cost.** While one of three members is off, a change exits with 3 even if other boxes run. `quorum update` or a closure replaces the member.
 
 **Tests.** `set_of_three_confirms_only_with_all_members_and_two_replace_the_third`, and `set_of_three_survives_a_restored_card` in the model.

@@ -95,7 +95,12 @@ impl Operator {
     ) -> Result<Confirmation, ChangeError> {
         let request = Request::Submit {
             change: match change.has_closure() {
-                true => (&self.exclude_from_quorum(target, change).await?).into(),
+                true => {
+                    let closure = self.exclude_from_quorum(target, change).await?;
+                    // After a failure, the submission reports the silent member.
+                    _ = self.hand_over_for_closure(target, &closure).await;
+                    (&closure).into()
+                }
                 false => change.into(),
             },
             base: base.map(|base| base.include_change(change)),

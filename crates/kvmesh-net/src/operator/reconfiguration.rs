@@ -6,7 +6,7 @@ use std::sync::Arc;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::quorum::{
     ActiveSets, Candidate, Goal, MAX_SET_SIZE, MIN_COPY_COUNT, Membership, QuorumTracker,
-    select_members,
+    compute_handover_size, compute_write_size, select_members,
 };
 use kvmesh_log::roster::plan_review;
 use kvmesh_log::{Change, Entry, EntryBody, EntryId, Key, SetPhase, Value, ZoneId};
@@ -14,7 +14,8 @@ use kvmesh_records::MeshView;
 
 use super::Operator;
 use super::protocol::{ChangeError, ChangeTarget, Request};
-use super::requests::{Snapshot, fetch_snapshot, probe_boxes, restore_change};
+use super::requests::{Snapshot, fetch_snapshot, probe_boxes, read_quorum, restore_change};
+use crate::log::QUORUM_TIMEOUT;
 
 /// Of one [`Request::Probe`].
 pub const MAX_PROBED_BOX_COUNT: usize = 128;
@@ -70,6 +71,30 @@ impl Operator {
             parents = vec![proposal];
         }
         self.complete_set(target, zone, &members, &parents).await
+    }
+
+    /// A closure admits the successor of a dead box, so a set of three must not need that box to
+    /// confirm it. The other two then hand over first. Any other change leaves that step, which
+    /// tolerates no restored card, to the operator.
+    pub(super) async fn hand_over_for_closure(
+        &self,
+        target: &impl ChangeTarget,
+        closure: &Change,
+    ) -> Result<(), ChangeError> {
+        let active = fetch_snapshot(target).await?.get_active_sets();
+        let members = Vec::from_iter(active.collect_members());
+        let counts = compute_handover_size(members.len())..compute_write_size(members.len());
+        // A revocation needs only the remaining members.
+        if counts.is_empty()
+            || !closure.records.is_empty()
+            || !counts.contains(&probe_boxes(target, members).await?.len())
+        {
+            return Ok(());
+        }
+        read_quorum(target, QUORUM_TIMEOUT, &[]).await?;
+        restore_change(target, closure).await?;
+        self.update_set(target, &fetch_snapshot(target).await?)
+            .await
     }
 
     /// Names a set of the boxes that respond, without a quorum of the present one. A change that

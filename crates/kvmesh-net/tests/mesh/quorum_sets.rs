@@ -432,3 +432,20 @@ fn former_members_that_return_together_learn_of_the_recovery_in_their_first_read
         futures::future::join_all(meshes.map(|mesh| expect_current_text(mesh, "new"))).await;
     });
 }
+
+#[test]
+fn closure_replaces_the_dead_member_of_a_set_of_three() {
+    run_simulation(async {
+        let mut cluster = start_cluster(3).await;
+        cluster.kill_boxes(&[2]);
+        add_boxes(&mut cluster, 1).await;
+        let (operator, mesh) = (&cluster.operator, &cluster.meshes[0]);
+        let view = operator.read_members(mesh).await.unwrap();
+        let closure = operator.sign_invitation_closure(&view, cluster.invitation.id());
+        operator
+            .submit_change(mesh, &closure.unwrap(), None)
+            .await
+            .unwrap();
+        assert_eq!(cluster.list_quorum_members(), [0, 1, 3]);
+    });
+}
