@@ -25,8 +25,21 @@ They were compared on paper. A box of 0.8.0 fails every merge on an unknown fiel
 | How the link copies the log | Wait for the gateways' exchange; `Transfer`; `Submit` in batches | `Submit`, because only it follows a concurrent change of the set, and requires the texts. The exchange has usually delivered them, so a batch has only entries |
 | Concurrent entries of one zone | The latest by the clock; a union; a three-way merge | The merge. A clock could undo a removal, and would end "a repeated command signs the same entry". A union would bring back a gateway that `zone update` has dropped. A removal beats every concurrent entry, and a link counts only if it succeeds every removal |
 
+## Receipts
+
+After a remote zone has reported a confirmation, the command asks for the receipts of its write quorum. A member signs one once the entries, their texts and the revocations are on its flash. The command checks them with the same tracker as a box, against the sets that the operator has signed.
+A receipt also lists the member's heads of the set and of the site-wide keys, and counts only if the gateway's snapshot has them all. So the gateway can hide neither a later set, nor a zone, nor a change that a link must copy. It needs no nonce, because it stays true.
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| The proof | Ask a second gateway; forward requests to each member; signed receipts | Receipts. A zone may have one gateway, and the relay could forge the responses of any other box |
+| When to require it | If the member list has no box of 0.8.0; a file on the computer; a mark in the directory | The mark, which the first command signs that sees no such box. A gateway can replay old member records, and another computer lacks the file. It is the entry's nonce, which 0.8.0 ignores. A relay of 0.8.0 cannot forward the request, so the command's own zone needs the mark too |
+
 ## What remains
 
+- A box that has never stopped claiming protocol version 2 keeps its zone unmarked. After the mark, boxes of 0.8.0 sign no receipt, so as gateways or as too many members they make commands exit with 3.
+- A gateway that once was its zone's whole quorum set can present that set to a computer that has never seen a later one.
+- The command's own box is trusted, as in a single zone.
 - A zone that is removed during an outage cannot know that. It stays current until one of its gateways reaches another zone. A command through it signs on its old log, exits with 3, and takes effect like any concurrent edit.
 - A gateway of 0.8.0 ignores a removal beside a concurrent entry. Repeating `zone remove` now signs their common successor.
 - If the text in effect of some template is lost in the first zone, no zone is linked until that template is published again.

@@ -54,5 +54,5 @@ The cause was not traced. Each zone learns a template's demand by itself, which 
 ## Limits
 
 - A command fetches each zone's member list several times, through its one box.
-- A gateway is trusted to report its zone's confirmation, as the command's own box is.
+- A gateway was trusted to report its zone's confirmation, until [S411](bugs/S411-gateway-reports-confirmation.md).
 - A zone whose gateways all have another model, or sharing off, has no origin, so each box computes published texts itself. The building view warns of that.

@@ -18,6 +18,8 @@ pub const MAX_GATEWAY_COUNT: usize = 4;
 pub const MAX_ZONE_NAME_BYTES: usize = 32;
 /// Of a zone's invitations and of its excluded boxes. The oldest are dropped.
 const MAX_ID_COUNT: usize = 64;
+/// Marks an entry of [`sign_receipt_requirement`], because 0.8.0 refuses a further field.
+const RECEIPTS_NONCE: [u8; 16] = [1; 16];
 const DIRECTORY_KEYS: RangeInclusive<Key> = Key::Zone(ZoneId::FIRST)..=Key::Zone(ZoneId(u32::MAX));
 
 impl Zone {
@@ -148,7 +150,9 @@ fn get_listing(entry: &Entry) -> Option<&Zone> {
 fn collect_ancestors(register: &Register, entry: &Entry) -> BTreeSet<EntryId> {
     let (mut ids, mut pending_ids) = (BTreeSet::new(), entry.body().supersedes.clone());
     while let Some(id) = pending_ids.pop() {
-        if let Some(ancestor) = register.get(&id).filter(|_| ids.insert(id)) {
+        if ids.insert(id)
+            && let Some(ancestor) = register.get(&id)
+        {
             pending_ids.extend(&ancestor.body().supersedes);
         }
     }
@@ -169,11 +173,18 @@ fn merge_listings(register: &Register, heads: &[Arc<Entry>]) -> Option<Zone> {
         name: zones.first()?.name.clone(),
         ..Zone::default()
     };
+    // An entry that has yet to arrive may be a removal.
+    let mut removal_ids = BTreeSet::from_iter(ancestors.iter().flatten());
+    removal_ids.retain(|id| {
+        register
+            .get(id)
+            .and_then(|entry| get_listing(entry))
+            .is_none()
+    });
     for (zone, ancestor_ids) in std::iter::zip(&zones, &ancestors) {
         // A link from before a removal does not cover the changes since.
-        let mut removals = entries.iter().filter(|entry| get_listing(entry).is_none());
         merged.is_linked |=
-            zone.is_linked && removals.all(|removal| ancestor_ids.contains(&removal.id()));
+            zone.is_linked && removal_ids.iter().all(|id| ancestor_ids.contains(id));
         for invitation in &zone.invitations {
             merged.add_invitation(*invitation);
         }
@@ -251,6 +262,32 @@ pub fn sign_zone(
     id: ZoneId,
     zone: Option<Zone>,
 ) -> Result<Arc<Entry>, EntryError> {
+    sign_with_nonce(key_pair, register, id, zone, [0; 16])
+}
+
+/// Like [`sign_zone`], and records permanently that every box of `zone` can sign receipts.
+pub fn sign_receipt_requirement(
+    key_pair: &KeyPair,
+    register: &Register,
+    id: ZoneId,
+    zone: Zone,
+) -> Result<Arc<Entry>, EntryError> {
+    sign_with_nonce(key_pair, register, id, Some(zone), RECEIPTS_NONCE)
+}
+
+/// The member list cannot tell, because a gateway could present old records.
+pub fn requires_receipts(register: &Register, zone: ZoneId) -> bool {
+    let mut entries = register.list_entries(&Key::Zone(zone)).iter();
+    entries.any(|entry| entry.body().nonce == RECEIPTS_NONCE)
+}
+
+fn sign_with_nonce(
+    key_pair: &KeyPair,
+    register: &Register,
+    id: ZoneId,
+    zone: Option<Zone>,
+    nonce: [u8; 16],
+) -> Result<Arc<Entry>, EntryError> {
     let key = Key::Zone(id);
     let heads = register.list_heads(&key).iter();
     let body = EntryBody {
@@ -259,7 +296,7 @@ pub fn sign_zone(
         version: heads.map(|head| head.body().version).max().unwrap_or(0) + 1,
         supersedes: register.list_seen_ids(&key),
         issued_unix_ms: 0,
-        nonce: [0; 16],
+        nonce,
     };
     Entry::sign(&key_pair.public_key(), key_pair, body)
 }
@@ -401,6 +438,21 @@ mod tests {
             let merged = merge_branches(seed, &base, [&relinked, &concurrent]);
             assert!(merged.unwrap().is_linked);
         }
+    }
+
+    #[test]
+    fn concurrent_entry_does_not_link_a_restored_zone_whose_removal_has_yet_to_arrive() {
+        let (key_pair, id) = (KeyPair::from_seed([1; 32]), ZoneId::from_name("east"));
+        let sign = |parent: &Arc<Entry>, zone| {
+            sign_zone(&key_pair, &Register::from_iter([parent.clone()]), id, zone).unwrap()
+        };
+        let mut zone = create_zone(&[1]);
+        let concurrent =
+            sign_zone(&key_pair, &Register::default(), id, Some(zone.clone())).unwrap();
+        let removal = sign_zone(&key_pair, &Register::default(), id, None).unwrap();
+        zone.is_linked = false;
+        let register = Register::from_iter([concurrent, sign(&removal, Some(zone))]);
+        assert!(!is_zone_linked(&register, id));
     }
 
     /// Bug L510.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use super::Gateway;
-use crate::operator::{ChangeError, EncodedChange, Request};
+use crate::operator::{ChangeError, EncodedChange, Receipt, ReceiptSubject, Request};
 use crate::transport::Service;
 
 pub(super) const MAX_REQUEST_BYTES: usize = 1 << 20;
@@ -35,6 +35,8 @@ pub(super) enum Message {
     Fetch(SiteInventory),
     /// The response is a [`crate::operator::Response`].
     Command(Request),
+    /// From a gateway of the receiver's own zone. The response is a [`Receipt`].
+    SignReceipt(ReceiptSubject),
 }
 
 impl Gateway {
@@ -61,6 +63,21 @@ impl Gateway {
             (timeout(CALL_TIMEOUT, exchange_frames).await)
                 .unwrap_or_else(|error| Err(error.into()));
         result.map_err(|error| ChangeError::Failed(format!("a gateway did not answer: {error}")))
+    }
+
+    /// `peer` is a member of this zone, or this box.
+    pub(crate) async fn fetch_receipt(
+        &self,
+        peer: NodeId,
+        subject: &ReceiptSubject,
+    ) -> Result<Receipt, ChangeError> {
+        match peer == self.mesh.local_id() {
+            true => self.mesh.sign_receipt(&self.state.key_pair, subject).await,
+            false => {
+                self.call_peer(peer, &Message::SignReceipt(subject.clone()))
+                    .await
+            }
+        }
     }
 
     pub(super) async fn call_peer<T: DeserializeOwned>(

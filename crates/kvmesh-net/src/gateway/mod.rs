@@ -10,6 +10,7 @@ mod server;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use kvmesh_core::identity::KeyPair;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::zones::{Zone, list_deferred_revocations, list_zones};
 use kvmesh_log::{Entry, Key, Value, ZoneId};
@@ -27,13 +28,16 @@ pub type StatusRequest = (Bytes, oneshot::Sender<Bytes>);
 
 pub(crate) struct GatewayState {
     boundary: Arc<ZoneBoundary>,
+    /// Signs receipts.
+    key_pair: KeyPair,
     status_requests: Mutex<Option<mpsc::Sender<StatusRequest>>>,
 }
 
 impl GatewayState {
-    pub fn new(boundary: Arc<ZoneBoundary>) -> Arc<Self> {
+    pub fn new(boundary: Arc<ZoneBoundary>, key_pair: KeyPair) -> Arc<Self> {
         Arc::new(Self {
             boundary,
+            key_pair,
             status_requests: Mutex::default(),
         })
     }

@@ -68,6 +68,10 @@ impl Gateway {
                 Ok(()) => Ok(self.collect_batch(&mut inventory).await),
                 Err(error) => self.collect_removal(&peer).map(Some).ok_or(error),
             }),
+            Message::SignReceipt(subject) => encode(&match self.mesh.get_member(&peer) {
+                Some(_) => self.fetch_receipt(self.mesh.local_id(), &subject).await,
+                None => Err(ChangeError::Refused(format!("{peer:?} is not a member"))),
+            }),
             Message::Command(request) => encode(&self.answer_command(peer, request).await),
         }
     }

@@ -197,7 +197,7 @@ impl Log {
         self.lock_replica().is_save_failing
     }
 
-    pub(super) fn get_peer_state(&self) -> PeerState {
+    pub(crate) fn get_peer_state(&self) -> PeerState {
         let current_duration = self.inner.currency.get_current_duration();
         let replica = self.lock_replica();
         PeerState {

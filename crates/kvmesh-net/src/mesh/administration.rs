@@ -2,6 +2,7 @@
 
 mod commands;
 mod context_sizes;
+mod receipts;
 
 use std::time::Duration;
 

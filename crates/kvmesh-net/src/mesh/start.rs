@@ -64,7 +64,7 @@ impl Mesh {
             state: state.clone(),
         });
         let names = Names::new(log.clone(), credentials.key_pair.clone());
-        let gateway = GatewayState::new(boundary);
+        let gateway = GatewayState::new(boundary, credentials.key_pair.clone());
         let inner = Inner::new(replica, log, names, gateway, storage, config);
         let mesh = Self {
             inner: Arc::new(inner),

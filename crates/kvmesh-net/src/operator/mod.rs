@@ -2,6 +2,7 @@
 //! set. The commands, the lab and the tests all take them here.
 
 mod protocol;
+mod receipts;
 mod reconfiguration;
 mod requests;
 mod roster;
@@ -26,6 +27,7 @@ use crate::log::QUORUM_TIMEOUT;
 pub use protocol::{
     ChangeError, ChangeTarget, ContextGroup, EncodedChange, Request, Response, Route,
 };
+pub use receipts::{Receipt, ReceiptSubject, RemoteZone, verify_confirmation};
 pub(crate) use reconfiguration::MAX_PROBED_BOX_COUNT;
 pub use requests::{
     Snapshot, fetch_blob, fetch_context_sizes, fetch_snapshot, probe_boxes, probe_quorum,

@@ -12,6 +12,8 @@ use kvmesh_log::zones::DeferredRevocation;
 use kvmesh_log::{BlobRef, Change, Entry, EntryError, EntryId, ZoneId};
 use serde::{Deserialize, Serialize};
 
+use super::receipts::{Receipt, ReceiptSubject};
+
 /// A box, in this process or behind its HTTP API.
 pub trait ChangeTarget: Sync {
     fn send_request(
@@ -90,6 +92,8 @@ pub enum Request {
     ReadAllMembers,
     /// Like [`Request::Probe`], but is answered with [`Response::States`]. 0.8.0 lacks it.
     ProbeStates(Vec<NodeId>),
+    /// Is answered with [`Response::Receipts`], those of a write quorum. Needs protocol version 3.
+    CollectReceipts(ReceiptSubject),
 }
 
 /// Boxes with one context size.
@@ -128,6 +132,7 @@ pub enum Response {
     Route(Route),
     ContextSizes(Vec<ContextGroup>),
     States(Vec<(NodeId, PeerState)>),
+    Receipts(Vec<Receipt>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

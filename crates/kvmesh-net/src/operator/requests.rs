@@ -7,7 +7,7 @@ use bytes::Bytes;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::quorum::{ActiveSets, Goal, QuorumTracker};
 use kvmesh_log::roster::list_closures;
-use kvmesh_log::{BlobRef, Change, Entry, Register, ZoneId};
+use kvmesh_log::{BlobRef, Change, Entry, Key, Register, ZoneId};
 use kvmesh_records::MeshView;
 
 use super::protocol::{ChangeError, ChangeTarget, ContextGroup, Request, Response};
@@ -47,6 +47,14 @@ pub async fn fetch_snapshot(target: &impl ChangeTarget) -> Result<Snapshot, Chan
     let register: Register = entries
         .collect::<Result<_, _>>()
         .map_err(ChangeError::create_failure)?;
+    // No old release had sets or zones, so only a dishonest box presents such an entry, unsigned.
+    if register.iter().any(|entry| {
+        entry.is_imported() && matches!(entry.body().key, Key::Quorum(_) | Key::Zone(_))
+    }) {
+        return Err(ChangeError::create_failure(
+            "the box sent an unsigned entry",
+        ));
+    }
     let mut members_view =
         MeshView::decode(operator, &members_view).map_err(ChangeError::create_failure)?;
     members_view.merge_closures(&list_closures(&register));

@@ -14,6 +14,7 @@ use kvmesh_log::{BlobRef, Change, Key, Register, ZoneId};
 
 use super::Operator;
 use super::protocol::{ChangeError, ChangeTarget, Request, Response, Route};
+use super::receipts::{RemoteZone, verify_confirmation};
 use super::requests::{Snapshot, fetch_blob, fetch_snapshot, read_quorum, restore_change};
 use super::zones::{find_route, list_other_zones};
 use crate::log::QUORUM_TIMEOUT;
@@ -33,7 +34,11 @@ pub trait ZoneSession: Sized + Send + Sync {
     /// Reaches `zone` through the command's own box.
     fn open_zone(&self, zone: ZoneId) -> impl Future<Output = Result<Self, ChangeError>> + Send;
 
-    /// Confirms `change` in this zone alone, and updates its quorum set.
+    /// Returns `None` for the zone of the command's own box.
+    fn get_remote_zone(&self) -> Option<RemoteZone>;
+
+    /// Confirms `change` in this zone alone, and updates its quorum set. A remote zone also needs
+    /// [`verify_confirmation`].
     fn confirm_in_zone(
         &self,
         change: &Change,
@@ -52,6 +57,7 @@ pub struct DirectSession<'a, T> {
     /// The command's own box.
     target: &'a T,
     route: Option<Route>,
+    remote_zone: Option<RemoteZone>,
 }
 
 impl<'a, T> DirectSession<'a, T> {
@@ -60,6 +66,7 @@ impl<'a, T> DirectSession<'a, T> {
             operator,
             target,
             route: None,
+            remote_zone: None,
         }
     }
 }
@@ -84,13 +91,20 @@ impl<T: ChangeTarget> ZoneSession for DirectSession<'_, T> {
     }
 
     async fn open_zone(&self, zone: ZoneId) -> Result<Self, ChangeError> {
-        // Only a routed session can be asked for the zone of its own box.
-        let is_local = self.route.is_some() && fetch_snapshot(self.target).await?.zone == zone;
-        let route = match is_local {
+        let remote_zone = RemoteZone::new(&fetch_snapshot(self.target).await?, zone);
+        let route = match remote_zone.is_none() {
             true => None,
             false => Some(find_route(self.target, zone, &[]).await?),
         };
-        Ok(Self { route, ..*self })
+        Ok(Self {
+            route,
+            remote_zone,
+            ..*self
+        })
+    }
+
+    fn get_remote_zone(&self) -> Option<RemoteZone> {
+        self.remote_zone.clone()
     }
 
     async fn confirm_in_zone(&self, change: &Change) -> Result<(), ChangeError> {
@@ -155,10 +169,11 @@ pub async fn read_site(session: &impl ZoneSession) -> Result<bool, ChangeError> 
         let first_session = session.open_zone(ZoneId::FIRST).await?;
         let source = first_session.get_target();
         read_quorum(source, QUORUM_TIMEOUT, &[]).await?;
-        let source_snapshot = fetch_snapshot(source).await?;
+        let source_snapshot =
+            verify_confirmation(&first_session, &Change::default(), &Register::default()).await?;
         copy_site_log(source, &source_snapshot, target, CopyMode::Restore).await
     };
-    read_first_zone.await.map(|()| true).map_err(|error| {
+    read_first_zone.await.map(|_| true).map_err(|error| {
         ChangeError::NoQuorum(format!(
             "the zone of the box is new or removed, so it may lack confirmed changes, and it cannot read the zone {:?}: {error}. \
              Pass the --url of a box in another zone",
@@ -235,13 +250,15 @@ impl<S: ZoneSession> SiteConfirmation<'_, S> {
                 // The command's own zone finds the routes.
                 self.spread_update(&self.collect_directory()).await?;
             }
-            let (local_session, change) = (self.local_session, &change);
+            let (local_session, change, directory) = (self.local_session, &change, &self.directory);
             let confirm = |id: ZoneId| async move {
                 let session = local_session.open_zone(id).await?;
                 session.confirm_in_zone(change).await?;
+                let register = verify_confirmation(&session, change, directory)
+                    .await?
+                    .register;
                 let (operator, target) = (session.get_operator(), session.get_target());
                 let update = operator.plan_gateway_update(target).await?;
-                let register = fetch_snapshot(target).await?.register;
                 let directory = Vec::from_iter(iter_directory_entries(&register).cloned());
                 Ok::<_, ChangeError>((session, directory, update))
             };
@@ -326,9 +343,11 @@ impl<S: ZoneSession> SiteConfirmation<'_, S> {
         let session = self.get_session(ZoneId::FIRST).ok_or_else(|| {
             ChangeError::Failed(format!("the zone {:?} is unreachable", ZoneId::FIRST_NAME))
         })?;
-        session.confirm_in_zone(&self.collect_directory()).await?;
+        let listings = self.collect_directory();
+        session.confirm_in_zone(&listings).await?;
         read_quorum(session.get_target(), QUORUM_TIMEOUT, &[]).await?;
-        Ok((session, fetch_snapshot(session.get_target()).await?))
+        let snapshot = verify_confirmation(session, &listings, &self.directory).await?;
+        Ok((session, snapshot))
     }
 
     /// Confirms the first zone's `snapshot` in the zone `id`. The link succeeds that snapshot's
@@ -344,7 +363,8 @@ impl<S: ZoneSession> SiteConfirmation<'_, S> {
             return Err(ChangeError::create_failure("it was removed meanwhile"));
         };
         let (source, target) = (source.get_target(), session.get_target());
-        copy_site_log(source, snapshot, target, CopyMode::Confirm).await?;
+        let log = copy_site_log(source, snapshot, target, CopyMode::Confirm).await?;
+        verify_confirmation(session, &log, &self.directory).await?;
         zone.is_linked = true;
         (session.get_operator()).sign_zone_change(&snapshot.register, id, Some(zone))
     }
@@ -368,12 +388,13 @@ enum CopyMode {
 }
 
 /// Copies the site-wide entries of `snapshot`, with the texts that `source` has and `target` lacks.
+/// Returns the copied entries.
 async fn copy_site_log(
     source: &impl ChangeTarget,
     snapshot: &Snapshot,
     target: &impl ChangeTarget,
     mode: CopyMode,
-) -> Result<(), ChangeError> {
+) -> Result<Change, ChangeError> {
     let target_snapshot = fetch_snapshot(target).await?;
     let mut target_blobs = target_snapshot.register.list_required_blobs();
     target_blobs.retain(|blob| !target_snapshot.missing_blobs.contains(blob));
@@ -385,7 +406,7 @@ async fn copy_site_log(
     items.retain(|(entry, _)| entry.body().key.is_site_wide());
     // The directory tells a new zone that it has the site's log.
     items.sort_by_key(|(entry, _)| matches!(entry.body().key, Key::Zone(_)));
-    let mut items = items.into_iter();
+    let (mut items, mut copy) = (items.into_iter(), Change::default());
     loop {
         let (mut batch, mut size_bytes) = (Change::default(), 0);
         while size_bytes < BATCH_BYTES
@@ -408,7 +429,7 @@ async fn copy_site_log(
             batch.entries.push(entry);
         }
         match mode {
-            _ if batch.entries.is_empty() => return Ok(()),
+            _ if batch.entries.is_empty() => return Ok(copy),
             CopyMode::Restore => restore_change(target, &batch).await?,
             CopyMode::Confirm => {
                 let request = Request::Submit {
@@ -418,6 +439,7 @@ async fn copy_site_log(
                 target.send_request(request).await?;
             }
         }
+        copy.entries.extend(batch.entries);
     }
 }
 

@@ -4,12 +4,16 @@ use std::net::SocketAddr;
 
 use kvmesh_core::codec::encode;
 use kvmesh_core::identity::{NodeId, PublicKey};
-use kvmesh_log::zones::{MAX_GATEWAY_COUNT, MAX_ZONE_COUNT, Zone, list_zones, sign_zone};
+use kvmesh_log::zones::{
+    MAX_GATEWAY_COUNT, MAX_ZONE_COUNT, Zone, list_zones, requires_receipts,
+    sign_receipt_requirement, sign_zone,
+};
 use kvmesh_log::{Change, Register, ZoneId};
 
 use super::Operator;
 use super::protocol::{ChangeError, ChangeTarget, Request, Response, Route};
 use super::requests::{Snapshot, create_type_error, fetch_snapshot};
+use crate::transport::MIN_PROTOCOL_VERSION;
 
 /// A gateway of another zone, through the box `target`.
 pub struct ZoneTarget<'a, T> {
@@ -152,6 +156,7 @@ impl Operator {
     }
 
     /// Returns the change that lists the present gateways of the zone of `target`, if one is needed.
+    /// Once that has no box of 0.8.0, the change also makes commands require its receipts.
     pub async fn plan_gateway_update(
         &self,
         target: &impl ChangeTarget,
@@ -175,8 +180,16 @@ impl Operator {
             zone.exclude_box(id);
         }
         zone.invitations.retain(|id| !view.is_invitation_closed(id));
+        let (id, register) = (snapshot.zone, &snapshot.register);
+        if !requires_receipts(register, id)
+            && (view.get_members().iter())
+                .all(|member| member.protocol_version > MIN_PROTOCOL_VERSION)
+        {
+            let entry = sign_receipt_requirement(self.key_pair(), register, id, zone);
+            return Ok(Some(entry.map_err(ChangeError::create_refusal)?.into()));
+        }
         (zone != previous)
-            .then(|| self.sign_zone_change(&snapshot.register, snapshot.zone, Some(zone)))
+            .then(|| self.sign_zone_change(register, id, Some(zone)))
             .transpose()
     }
 

@@ -47,4 +47,4 @@ pub use retry::{CallProgress, CallResponse, RetryStep};
 pub use service::{MAX_CREDENTIAL_BYTES, PeerDirectory, Service, TransportError};
 pub use sessions::SAFE_DATAGRAM_BYTES;
 pub use stream::Stream;
-pub use version::PROTOCOL_VERSION;
+pub use version::{MIN_PROTOCOL_VERSION, PROTOCOL_VERSION};

@@ -3,7 +3,10 @@
 
 use serde::{Deserialize, Serialize};
 
-pub const PROTOCOL_VERSION: u8 = 2;
+/// Version 3 adds requests to version 2, such as those for receipts.
+pub const PROTOCOL_VERSION: u8 = 3;
+/// That of 0.8.0.
+pub const MIN_PROTOCOL_VERSION: u8 = 2;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(super) struct VersionRange {
@@ -13,7 +16,7 @@ pub(super) struct VersionRange {
 
 impl VersionRange {
     pub const SUPPORTED: Self = Self {
-        min_version: 2,
+        min_version: MIN_PROTOCOL_VERSION,
         max_version: PROTOCOL_VERSION,
     };
 

@@ -1,16 +1,20 @@
 //! Three zones of four boxes. The first two boxes of each are its gateways.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use kvmesh_core::codec::decode;
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_log::templates::TemplateEdit;
 use kvmesh_log::zones::Zone;
 use kvmesh_log::{Change, Key, ZoneId};
 use kvmesh_net::mesh::{ChangeError, Credentials, Invitation, Mesh, MeshConfig};
 use kvmesh_net::operator::{
-    DirectSession, NewZone, Route, ZoneTarget, confirm_in_site, fetch_snapshot, find_route,
+    ChangeTarget, DirectSession, NewZone, Receipt, Request, Response, Route, ZoneTarget,
+    confirm_in_site, fetch_snapshot, find_route,
 };
 use kvmesh_sim::{LinkConfig, LinkFault, get_node_address};
+use parking_lot::Mutex;
 
 use crate::cluster::{
     Cluster, create_key_pair, create_random_text, has_template_text, run_with_seeds, sleep_seconds,
@@ -32,7 +36,7 @@ fn create_invitation(cluster: &Cluster, index: usize) -> Invitation {
     (cluster.operator).create_zone_invitation(seed, get_zone_id(index))
 }
 
-async fn start_mesh(
+pub async fn start_mesh(
     cluster: &Cluster,
     index: usize,
     invitation: &Invitation,
@@ -358,5 +362,62 @@ fn superseded_entry_does_not_cross_before_its_text() {
         assert!(
             !east_log.read(|register| text_entries.any(|entry| register.contains(&entry.id())))
         );
+    });
+}
+
+/// The command's box, behind which the gateways of "east" drop every change and report success.
+struct DishonestGateway<'a> {
+    office: &'a Mesh,
+    /// With it, a gateway returns the last genuine receipts. Otherwise it asks its quorum.
+    replays_receipts: bool,
+    is_active: AtomicBool,
+    receipts: Mutex<Vec<Receipt>>,
+}
+
+impl ChangeTarget for DishonestGateway<'_> {
+    async fn send_request(&self, request: Request) -> Result<Response, ChangeError> {
+        let east_request = match &request {
+            Request::Forward { route, request } if route.zone == get_zone_id(EAST.start) => request,
+            _ => return self.office.send_request(request).await,
+        };
+        if self.is_active.load(Ordering::Relaxed) {
+            match decode(east_request).unwrap() {
+                Request::Submit { .. } | Request::Read { .. } => return Ok(Response::Done),
+                Request::CollectReceipts(_) if self.replays_receipts => {
+                    return Ok(Response::Receipts(self.receipts.lock().clone()));
+                }
+                _ => {}
+            }
+        }
+        let response = self.office.send_request(request).await?;
+        if let Response::Receipts(receipts) = &response {
+            self.receipts.lock().clone_from(receipts);
+        }
+        Ok(response)
+    }
+}
+
+/// Bug S411. A partition keeps the edit from the boxes behind the gateways.
+#[test]
+fn gateway_cannot_report_a_change_as_confirmed_without_its_quorum() {
+    run_with_seeds(async |seed| {
+        let cluster = start_site(seed).await;
+        let target = DishonestGateway {
+            office: &cluster.meshes[OFFICE],
+            replays_receipts: seed != 2,
+            is_active: AtomicBool::new(false),
+            receipts: Mutex::default(),
+        };
+        let publish = async |text| {
+            cluster
+                .operator
+                .publish_template(&target, "pool", text)
+                .await
+        };
+        publish("open").await.unwrap();
+        target.is_active.store(true, Ordering::Relaxed);
+        (cluster.network).apply_fault(&LinkFault::Partition(vec![6, 7]));
+        assert_unconfirmed(publish("closed").await, "east");
+        assert!(target.receipts.lock().len() >= 3);
     });
 }

@@ -20,8 +20,8 @@ use kvmesh_net::log::QUORUM_TIMEOUT;
 use kvmesh_net::mesh::{
     KnownMembers, MeshError, MeshView, Operator, REPLICA_COUNT, Record, SignedChange,
 };
-use kvmesh_net::operator::{ChangeError, Snapshot, read_quorum, restore_change};
-use kvmesh_net::transport::PROTOCOL_VERSION;
+use kvmesh_net::operator::{ChangeError, RemoteZone, Snapshot, read_quorum, restore_change};
+use kvmesh_net::transport::MIN_PROTOCOL_VERSION;
 
 use super::journal::{Journal, warn_if_unsaved};
 use super::kept_names::{list_departed_authors, sign_list};
@@ -82,6 +82,8 @@ pub struct OperatorSession {
     pub members_view: MeshView,
     /// The entries of the box and of this computer, when the session opened.
     pub register: Register,
+    /// `None` unless `client` has a route.
+    remote_zone: Option<RemoteZone>,
     replica: Replica,
     /// The records that the box lacks. They precede each change, so that no revoked box receives or confirms it.
     missing_revocations: Vec<u8>,
@@ -118,6 +120,7 @@ impl OperatorSession {
         let mut snapshot = fetch_snapshot(&client)?;
         check_operator(snapshot.members_view.operator, &operator)?;
         let zone = zone.unwrap_or(snapshot.zone);
+        let remote_zone = RemoteZone::new(&snapshot, zone);
         if zone != snapshot.zone {
             client = connect_to_zone(
                 &viewer_options.client_options,
@@ -136,6 +139,7 @@ impl OperatorSession {
                 zone,
             },
             zone,
+            remote_zone,
             operator,
             client,
             journal,
@@ -234,7 +238,7 @@ impl OperatorSession {
         let members = self.members_view.get_members();
         let old_members = members
             .iter()
-            .filter(|member| member.protocol_version < PROTOCOL_VERSION);
+            .filter(|member| member.protocol_version < MIN_PROTOCOL_VERSION);
         let labels: Vec<_> = old_members.map(|member| &member.label).collect();
         if !labels.is_empty() {
             eprintln!(
@@ -339,6 +343,12 @@ impl OperatorSession {
 
     /// Like [`Self::submit_change`], in this zone alone.
     pub fn confirm_change(&self, change: Change, base: Option<EditBase>) -> anyhow::Result<()> {
+        self.submit_to_box(change.clone(), base)?;
+        Ok(self.verify_remote_confirmation(&change)?)
+    }
+
+    /// Like [`Self::confirm_change`], but it accepts a gateway's report without proof.
+    fn submit_to_box(&self, change: Change, base: Option<EditBase>) -> anyhow::Result<()> {
         if base.is_some() {
             // The box may have been paused since the last read.
             self.read_quorum(&[])?;

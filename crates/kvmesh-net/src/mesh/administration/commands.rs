@@ -71,6 +71,9 @@ impl ChangeTarget for Mesh {
                     .map_err(ChangeError::create_refusal)?;
                 self.confirm_change(&change, base).await?;
             }
+            Request::CollectReceipts(subject) => {
+                return Ok(Response::Receipts(self.collect_receipts(&subject).await?));
+            }
             Request::Transfer(members) => self.transfer_log(members).await?,
             Request::HandOver(proposal_id) => self.hand_over(proposal_id).await?,
             Request::IdentifyGateways => {
@@ -340,7 +343,7 @@ impl Mesh {
         result.map(drop).map_err(create_error)
     }
 
-    fn insert_revocations(&self, encoded: &[u8]) -> Result<Vec<RecordId>, ChangeError> {
+    pub(super) fn insert_revocations(&self, encoded: &[u8]) -> Result<Vec<RecordId>, ChangeError> {
         let records: Result<Vec<_>, _> =
             Record::verify_all(&self.operator_key(), encoded).collect();
         let records = records.map_err(ChangeError::create_refusal)?;

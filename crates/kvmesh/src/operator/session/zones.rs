@@ -6,10 +6,11 @@ use futures::executor::block_on;
 use futures::future::{BoxFuture, FutureExt, ready};
 use kvmesh_log::templates::EditBase;
 use kvmesh_log::zones::Zone;
-use kvmesh_log::{Change, ZoneId};
+use kvmesh_log::{Change, Key, Register, ZoneId};
 use kvmesh_net::operator::{
-    ChangeError, ChangeTarget, ContextGroup, Operator, SiteReport, ZoneFailure, ZoneSession,
-    confirm_in_site, fetch_context_sizes, list_other_zones, read_site,
+    ChangeError, ChangeTarget, ContextGroup, Operator, RemoteZone, SiteReport, ZoneFailure,
+    ZoneSession, confirm_in_site, fetch_context_sizes, list_other_zones, read_site,
+    verify_confirmation,
 };
 
 use super::OperatorSession;
@@ -99,6 +100,14 @@ impl OperatorSession {
         Ok(report)
     }
 
+    /// Call after this zone has reported `change` as confirmed. See [`verify_confirmation`].
+    pub(super) fn verify_remote_confirmation(&self, change: &Change) -> Result<(), ChangeError> {
+        if self.remote_zone.is_some() {
+            run_blocking(verify_confirmation(self, change, &Register::default()))?;
+        }
+        Ok(())
+    }
+
     /// Gives the box the confirmed changes that its zone may lack, because that is new or removed.
     pub(super) fn read_site(&mut self) -> anyhow::Result<()> {
         let had_submitted = self.options.has_submitted.load(Ordering::Relaxed);
@@ -134,8 +143,15 @@ impl ZoneSession for OperatorSession {
         })
     }
 
+    fn get_remote_zone(&self) -> Option<RemoteZone> {
+        let mut remote_zone = self.remote_zone.clone()?;
+        let sets = self.register.list_entries(&Key::Quorum(self.zone));
+        remote_zone.known_entries.extend(sets.iter().cloned());
+        Some(remote_zone)
+    }
+
     async fn confirm_in_zone(&self, change: &Change) -> Result<(), ChangeError> {
-        (self.confirm_change(change.clone(), None)).map_err(convert_error)
+        (self.submit_to_box(change.clone(), None)).map_err(convert_error)
     }
 
     fn join_tasks<'a, T: Send + 'a>(tasks: Vec<BoxFuture<'a, T>>) -> BoxFuture<'a, Vec<T>> {
