@@ -26,6 +26,7 @@ mod requests;
 mod revocation_priority;
 mod roster;
 mod scale;
+mod site_faults;
 mod sparse_groups;
 mod template_import;
 mod template_lookup;
