@@ -109,8 +109,10 @@ pub struct ToolSchema {
     pub name: String,
     /// The JSON schema of a call's arguments.
     pub parameters: serde_json::Value,
-    /// Only a tagged call, whose arguments the grammar constrains, counts as a call.
+    /// Only a tagged call counts as a call.
     pub is_strict: bool,
+    /// The client's `tool_choice` names it, so the grammar sets the name of each call.
+    pub is_named: bool,
 }
 
 /// The default is greedy decoding.

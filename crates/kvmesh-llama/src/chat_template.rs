@@ -254,7 +254,9 @@ impl ChatTemplate {
         for message in &mut messages {
             escape_message(message, escape);
         }
-        let tools: Vec<_> = tools.iter().map(|tool| escape_json(tool, escape)).collect();
+        let tools: Vec<_> = (tools.iter())
+            .map(|tool| remove_strict_flag(escape_json(tool, escape)))
+            .collect();
         let render_chat = |messages: &[Message], tools: &[Value], rewrites| {
             self.render_escaped(
                 messages.to_vec(),
@@ -355,6 +357,14 @@ fn inline_calls(messages: &mut Vec<Message>) {
             );
         }
     }
+}
+
+/// The flag is an option of the API. In the prompt, it would change what the model writes.
+fn remove_strict_flag(mut tool: Value) -> Value {
+    if let Some(Value::Object(function)) = tool.get_mut("function") {
+        function.shift_remove("strict");
+    }
+    tool
 }
 
 /// The tools follow the system text, so that they do not change a shared prefix.

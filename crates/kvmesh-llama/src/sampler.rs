@@ -16,6 +16,8 @@ pub struct Sampler {
     /// Sorted.
     suppressed_tokens: Vec<Token>,
     grammar: Option<Grammar>,
+    /// Known from the first token on.
+    prompt_token_count: Option<usize>,
 }
 
 impl Sampler {
@@ -34,16 +36,23 @@ impl Sampler {
             chain: SamplerChain::new(sampling),
             suppressed_tokens,
             grammar,
+            prompt_token_count: None,
         })
     }
 
-    /// Returns `None` at the end of the answer.
-    pub fn sample_token(&mut self, logits: &[f32]) -> Result<Option<GeneratedToken>, EngineError> {
+    /// `logits` follow `tokens`. Returns `None` at the end of the answer.
+    pub fn sample_token(
+        &mut self,
+        tokens: &[Token],
+        logits: &[f32],
+    ) -> Result<Option<GeneratedToken>, EngineError> {
         // Unlike `any`, `fold` has no early exit and is vectorized.
         if (logits.iter()).fold(false, |has_nan, logit| has_nan | logit.is_nan()) {
             return Err(Internal("the logits contain NaN".into()));
         }
+        let prompt_token_count = *self.prompt_token_count.get_or_insert(tokens.len());
         let mut distribution = Distribution {
+            prompt_tokens: &tokens[..prompt_token_count.min(tokens.len())],
             weights: &self.weights,
             chain: &mut self.chain,
             suppressed_tokens: &self.suppressed_tokens,
@@ -77,6 +86,7 @@ struct Distribution<'a> {
     weights: &'a Weights,
     chain: &'a mut SamplerChain,
     suppressed_tokens: &'a [Token],
+    prompt_tokens: &'a [Token],
     logits: &'a [f32],
 }
 
@@ -87,6 +97,11 @@ impl TokenSampler for Distribution<'_> {
 
     fn get_token_bytes(&self, token: Token) -> Option<Vec<u8>> {
         (!self.weights.is_end_of_answer(token)).then(|| self.weights.get_answer_bytes(token))
+    }
+
+    fn get_prompt_bytes(&self) -> Vec<u8> {
+        let get_bytes = |&token| self.weights.get_token_bytes(token, true);
+        self.prompt_tokens.iter().flat_map(get_bytes).collect()
     }
 
     fn sample_token(&mut self, candidates: Option<&[Token]>) -> Result<Token, EngineError> {

@@ -158,7 +158,7 @@ impl LlamaSession {
         let sampler = (self.sampler.as_mut())
             .ok_or_else(|| Internal("generate_token requires set_sampling".into()))?;
         let logits = get_last_logits(&mut *self.sequence, &self.tokens)?;
-        let generated = sampler.sample_token(logits)?;
+        let generated = sampler.sample_token(&self.tokens, logits)?;
         self.pending_token = generated.as_ref().map(|generated| generated.token);
         Ok(generated)
     }

@@ -8,6 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use kvmesh_engine::{OutputFormat, ToolSchema};
 
 use crate::Grammar;
+use crate::grammar::convert_arguments;
 use crate::limits::{limit_memory, restart_cpu_timer};
 use crate::protocol::{Request, read_message, write_message};
 use crate::validation::{Validator, create_validator, find_violation};
@@ -61,6 +62,11 @@ fn answer_request(
             *validator = None;
             let result = serde_json::from_str::<(OutputFormat, Vec<ToolSchema>)>(&schemas_json)
                 .map(|(format, tools)| Grammar::new(&format, &tools, &prefix).is_ok());
+            write_message(socket, &result.map_err(|error| error.to_string()))
+        }
+        Request::ConvertArguments { schema, arguments } => {
+            let result =
+                serde_json::from_str(&schema).map(|schema| convert_arguments(&schema, &arguments));
             write_message(socket, &result.map_err(|error| error.to_string()))
         }
         Request::FindViolation(json) => {

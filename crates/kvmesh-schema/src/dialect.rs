@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
-use jsonschema::formats::{is_valid_date, is_valid_time};
+use jsonschema::formats::{is_valid_date, is_valid_duration, is_valid_time, is_valid_uuid};
 use jsonschema::{Keyword, PatternOptions, PatternSyntax, ValidationError, ValidationOptions};
 use llguidance::derivre::{Regex, RegexAst};
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
@@ -35,7 +35,10 @@ pub fn create_options<'a>(has_long_dividend: Arc<AtomicBool>) -> ValidationOptio
             has_long_dividend: has_long_dividend.clone(),
         }))
     });
+    // OpenAI's helpers declare draft 7, which lacks the first two.
     let options = options
+        .with_format("uuid", is_valid_uuid)
+        .with_format("duration", is_valid_duration)
         .with_format("time", is_time)
         .with_format("date-time", |text: &str| {
             text.split_once(['T', 't'])
@@ -135,6 +138,7 @@ pub fn normalize_keywords(schema: &mut Value) {
     };
     // Draft 3 has `required` on a property.
     fields.retain(|keyword, value| keyword != "required" || !value.is_boolean());
+    rewrite_boolean_bounds(fields);
     for (keyword, value) in fields.iter_mut() {
         match (keyword.as_str(), value) {
             ("const" | "enum", _) => {}
@@ -163,6 +167,21 @@ pub fn normalize_keywords(schema: &mut Value) {
     }
     if fields.get("nullable") == Some(&Value::Bool(true)) {
         allow_null(fields);
+    }
+}
+
+/// In draft 4 and OpenAPI 3.0, these keywords are flags on `minimum` and `maximum`.
+fn rewrite_boolean_bounds(fields: &mut Map<String, Value>) {
+    for (flag, bound) in [
+        ("exclusiveMinimum", "minimum"),
+        ("exclusiveMaximum", "maximum"),
+    ] {
+        if let Some(&Value::Bool(is_exclusive)) = fields.get(flag) {
+            fields.shift_remove(flag);
+            if is_exclusive && let Some(value) = fields.shift_remove(bound) {
+                fields.insert(flag.into(), value);
+            }
+        }
     }
 }
 

@@ -16,7 +16,9 @@ mod validation;
 
 use kvmesh_engine::EngineError;
 
-pub use grammar::{Grammar, TokenSampler};
+pub use grammar::{
+    CallScanner, Grammar, MISSING_CALL_RULE, Scan, TokenSampler, accepts_bare_calls,
+};
 pub use numbers::replace_inexact_numbers;
 pub use process::SchemaProcess;
 pub use queue::ProcessQueue;

@@ -47,6 +47,19 @@ impl SchemaProcess {
         self.send_request(Request::FindViolation(json.into()))
     }
 
+    /// Applies the conversions of the manual's table to a call's `arguments`. Returns `None` if an
+    /// object repeats a key.
+    pub fn convert_arguments(
+        &mut self,
+        schema: &str,
+        arguments: &str,
+    ) -> Result<Option<String>, SchemaError> {
+        self.send_request(Request::ConvertArguments {
+            schema: schema.into(),
+            arguments: arguments.into(),
+        })
+    }
+
     /// Refuses a `prefix` that [`crate::Grammar::new`] refuses, or follows only past the limits:
     /// each of its values can cost a whole expansion. Unloads the validator.
     pub fn check_prefix(

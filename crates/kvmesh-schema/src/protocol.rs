@@ -10,6 +10,10 @@ use serde::{Deserialize, Serialize};
 pub enum Request {
     LoadValidator(String),
     FindViolation(String),
+    ConvertArguments {
+        schema: String,
+        arguments: String,
+    },
     /// The format and the tools are JSON, because postcard cannot decode a `Value`.
     CheckPrefix {
         schemas_json: String,

@@ -22,13 +22,14 @@ pub struct Validator {
     has_integer_type: bool,
 }
 
-/// Accepts draft 4's boolean bounds without `$schema`.
 pub fn create_validator(mut schema: Value) -> Result<Validator, String> {
     if !schema.is_object() {
         return Err("it is not an object".into());
     }
-    let declared_draft = match Draft::default().detect(&schema) {
+    let draft = match Draft::default().detect(&schema) {
         Draft::Unknown => Draft::default(),
+        // It would ignore `const`. Its boolean bounds are rewritten.
+        Draft::Draft4 => Draft::Draft6,
         draft => draft,
     };
     if let Some(fields) = schema.as_object_mut() {
@@ -36,21 +37,17 @@ pub fn create_validator(mut schema: Value) -> Result<Validator, String> {
     }
     normalize_keywords(&mut schema);
     let has_long_dividend = Arc::<AtomicBool>::default();
-    let build_validator = |draft: Draft| {
-        let registry = (Registry::new().draft(draft).add(SCHEMA_URI, &schema))
-            .and_then(|builder| builder.prepare())
-            .map_err(shorten_message)?;
-        // A referenced schema is not checked against the meta-schema, so a malformed annotation,
-        // such as a null description, is harmless.
-        create_options(has_long_dividend.clone())
-            .with_draft(draft)
-            .with_registry(&registry)
-            .should_validate_formats(true)
-            .build(&json!({"$ref": SCHEMA_URI}))
-            .map_err(shorten_message)
-    };
-    let inner = build_validator(declared_draft)
-        .or_else(|error| build_validator(Draft::Draft4).or(Err(error)))?;
+    let registry = (Registry::new().draft(draft).add(SCHEMA_URI, &schema))
+        .and_then(|builder| builder.prepare())
+        .map_err(shorten_message)?;
+    // A referenced schema is not checked against the meta-schema, so a malformed annotation, such
+    // as a null description, is harmless.
+    let inner = create_options(has_long_dividend.clone())
+        .with_draft(draft)
+        .with_registry(&registry)
+        .should_validate_formats(true)
+        .build(&json!({"$ref": SCHEMA_URI}))
+        .map_err(shorten_message)?;
     Ok(Validator {
         inner,
         has_integer_type: schema.to_string().contains(r#""integer""#),

@@ -68,7 +68,7 @@ fn parse_output(
         }
     }
     events.extend(parser.push_text(&assembler.take_remainder()).ok()?);
-    events.extend(parser.take_remainder().ok()?);
+    events.extend(parser.take_remainder(assembler.is_stopped()).ok()?);
     events.dedup_by(|next, previous| match (previous, next) {
         (AnswerEvent::Text(previous), AnswerEvent::Text(next)) => {
             previous.push_str(next);

@@ -24,6 +24,10 @@ impl TokenSampler for ReplayedModel<'_> {
         u8::try_from(token).ok().map(|byte| vec![byte])
     }
 
+    fn get_prompt_bytes(&self) -> Vec<u8> {
+        self.output.as_slice().into()
+    }
+
     fn sample_token(&mut self, candidates: Option<&[Token]>) -> Result<Token, EngineError> {
         let Some(tokens) = candidates else {
             return Ok(self.output.next().map_or(END_TOKEN, |&byte| byte.into()));

@@ -4,6 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use super::conversions::Units;
+use super::scalars::Constants;
 use super::schemas::{Node, NodeId, Schemas, Types};
 
 /// Bounds the steps of one expansion, and the constraints of a value and its containers together.
@@ -115,7 +117,7 @@ pub struct Alternative {
     /// `None` allows any key.
     pub keys: Option<BTreeSet<Arc<str>>>,
     pub required_keys: BTreeSet<Arc<str>>,
-    pub is_fallback: bool,
+    pub units: Units,
 }
 
 impl Alternative {
@@ -131,17 +133,13 @@ impl Alternative {
         if strings.as_ref().is_some_and(BTreeSet::is_empty) {
             types -= Types::STRING;
         }
-        // A model that writes null has no value. Masking it would make the model invent one.
-        if types.contains(Types::NUMBER) || types.contains(Types::STRING) && strings.is_none() {
-            types |= Types::NULL;
-        }
         Self {
             keys: list_allowed_keys(schemas, &intersection, &nodes),
             required_keys: nodes
                 .iter()
                 .flat_map(|node| node.required_keys.clone())
                 .collect(),
-            is_fallback: nodes.iter().any(|node| node.is_fallback),
+            units: nodes.iter().map(|node| node.units).collect(),
             intersection,
             parent_indices,
             types,
@@ -186,7 +184,7 @@ fn list_allowed_keys(
 pub struct Alternatives {
     pub items: Vec<Alternative>,
     /// The strings of all items. `None` allows any string.
-    pub strings: Option<Arc<[Arc<str>]>>,
+    pub strings: Option<Constants>,
     /// The part of [`MAX_EXPANDED_SIZE`] that is left for nested values.
     pub remaining_size: usize,
 }

@@ -1,69 +1,144 @@
 //! Follows JSON strings and numbers byte by byte.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 /// The length of `\u0000`.
 const UNICODE_ESCAPE_BYTES: usize = 6;
 
+/// Keys or constants. Their letters match in either case, and an underscore matches a space.
+#[derive(Clone, Default)]
+pub struct Constants(Arc<[Arc<str>]>);
+
+impl FromIterator<Arc<str>> for Constants {
+    fn from_iter<T: IntoIterator<Item = Arc<str>>>(texts: T) -> Self {
+        let mut texts = Vec::from_iter(texts);
+        texts.sort_by(|left, right| fold_bytes(left.as_bytes()).cmp(fold_bytes(right.as_bytes())));
+        Self(texts.into())
+    }
+}
+
+impl Constants {
+    pub fn as_slice(&self) -> &[Arc<str>] {
+        &self.0
+    }
+
+    /// Returns the constant that equals `text`, or else the only one that matches it.
+    pub fn find_match(&self, text: &str) -> Option<&Arc<str>> {
+        let matches = self.list_extensions(text.as_bytes());
+        match Vec::from_iter(matches.take_while(|other| other.len() == text.len()))[..] {
+            [only_match] => Some(only_match),
+            ref matches => matches.iter().copied().find(|other| ***other == *text),
+        }
+    }
+
+    /// Returns the constants whose start matches `prefix`, the complete matches first.
+    pub fn list_extensions(&self, prefix: &[u8]) -> impl Iterator<Item = &Arc<str>> {
+        let compare_start =
+            |text: &str| (fold_bytes(text.as_bytes()).take(prefix.len())).cmp(fold_bytes(prefix));
+        let start = self.0.partition_point(|text| compare_start(text).is_lt());
+        let count = self.0[start..].partition_point(|text| compare_start(text).is_eq());
+        self.0[start..start + count].iter()
+    }
+}
+
+fn fold_bytes(bytes: &[u8]) -> impl Iterator<Item = u8> {
+    bytes.iter().map(|byte| match byte {
+        b' ' => b'_',
+        _ => byte.to_ascii_lowercase(),
+    })
+}
+
+pub fn is_whitespace(byte: u8) -> bool {
+    b" \t\r\n".contains(&byte)
+}
+
 /// A string between its quotes.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct OpenString {
-    /// Sorted. `None` allows any string.
-    choices: Option<Arc<[Arc<str>]>>,
+    /// What it may become. `None` once only the model determines it.
+    pub constants: Option<Constants>,
+    /// A choice has restricted it to `constants`.
+    pub is_forced: bool,
+    /// From this index on, only the constants' own spelling is allowed. That applies after a choice,
+    /// and to a string that the client has started, which cannot be converted.
+    exact_start: Option<usize>,
     decoded_bytes: Vec<u8>,
+    /// The part of `decoded_bytes` from earlier tokens, which no choice can replace.
+    committed_length: usize,
+    committed_escape: Vec<u8>,
     /// An incomplete escape after `decoded_bytes`.
     escape: Vec<u8>,
 }
 
 impl OpenString {
-    pub fn new(choices: Option<Arc<[Arc<str>]>>) -> Self {
+    pub fn new(constants: Option<Constants>, is_forced: bool, is_verbatim: bool) -> Self {
         Self {
-            choices,
-            decoded_bytes: Vec::new(),
-            escape: Vec::new(),
+            constants,
+            is_forced,
+            exact_start: (is_forced || is_verbatim).then_some(0),
+            ..Self::default()
         }
     }
 
-    /// `choices` is sorted.
-    pub fn set_choices(&mut self, choices: Arc<[Arc<str>]>) {
-        self.choices = Some(choices);
-    }
-
-    /// Whether any string is allowed.
-    pub fn is_free(&self) -> bool {
-        self.choices.is_none()
+    pub fn start_choice(&mut self) {
+        self.is_forced = true;
+        self.exact_start.get_or_insert(self.decoded_bytes.len());
     }
 
     pub fn is_in_escape(&self) -> bool {
         !self.escape.is_empty()
     }
 
-    /// Returns the string, if it may end here.
-    pub fn finish(&self) -> Option<Arc<str>> {
-        let is_allowed =
-            self.is_free() || self.list_remainders().next().is_some_and(<[u8]>::is_empty);
-        is_allowed.then(|| String::from_utf8_lossy(&self.decoded_bytes).into())
+    pub fn is_empty(&self) -> bool {
+        self.decoded_bytes.is_empty() && !self.is_in_escape()
     }
 
-    /// Returns whether an allowed string continues with `byte`, which is not the closing quote.
+    pub fn get_text(&self) -> Cow<'_, str> {
+        String::from_utf8_lossy(&self.decoded_bytes)
+    }
+
+    pub fn start_token(&mut self) {
+        self.committed_length = self.decoded_bytes.len();
+        self.committed_escape.clone_from(&self.escape);
+    }
+
+    /// Whether a choice in place of the current token can lead to one of `constants`.
+    pub fn can_choose(&self, constants: &Constants) -> bool {
+        let mut remainders = self.list_remainders(constants, self.committed_length);
+        remainders.any(|remainder| continues_escape(&self.committed_escape, remainder))
+    }
+
+    /// Whether it matches the start of a constant, or with `is_complete` a whole one.
+    pub fn matches_constant(&self, is_complete: bool) -> bool {
+        self.constants.as_ref().is_some_and(|constants| {
+            let mut remainders = self.list_remainders(constants, self.decoded_bytes.len());
+            match is_complete {
+                true => remainders.next().is_some_and(<[u8]>::is_empty),
+                false => remainders.any(|remainder| continues_escape(&self.escape, remainder)),
+            }
+        })
+    }
+
+    /// Returns the rest of each constant that matches the first `length` bytes, an empty one first.
+    fn list_remainders<'a>(
+        &'a self,
+        constants: &'a Constants,
+        length: usize,
+    ) -> impl Iterator<Item = &'a [u8]> {
+        let prefix = &self.decoded_bytes[..length];
+        let start = self.exact_start.unwrap_or(length).min(length);
+        let matches = constants.list_extensions(prefix);
+        matches.filter_map(move |text| text.as_bytes()[start..].strip_prefix(&prefix[start..]))
+    }
+
+    /// Returns whether the string is valid with `byte`, which is not its closing quote.
     pub fn push_byte(&mut self, byte: u8) -> bool {
-        if byte < b' ' {
-            return false;
+        if byte == b'\\' || self.is_in_escape() {
+            return self.push_escape_byte(byte);
         }
-        if byte != b'\\' && !self.is_in_escape() {
-            self.decoded_bytes.push(byte);
-        } else if !self.push_escape_byte(byte) {
-            return false;
-        }
-        let continues_escape = |remainder: &[u8]| {
-            let chunk = remainder[..remainder.len().min(4)].utf8_chunks().next();
-            let character = chunk.and_then(|chunk| chunk.valid().chars().next());
-            character.is_some_and(|character| starts_escape(&self.escape, character))
-        };
-        self.is_free()
-            || self
-                .list_remainders()
-                .any(|remainder| !self.is_in_escape() || continues_escape(remainder))
+        self.decoded_bytes.push(byte);
+        true
     }
 
     fn push_escape_byte(&mut self, byte: u8) -> bool {
@@ -88,16 +163,13 @@ impl OpenString {
             .map(|text| self.decoded_bytes.extend(text.bytes()))
             .is_ok()
     }
+}
 
-    /// Returns the rest of each choice that starts with `decoded_bytes`, in ascending order.
-    fn list_remainders(&self) -> impl Iterator<Item = &[u8]> {
-        let choices = self.choices.as_deref().unwrap_or_default();
-        let prefix = &self.decoded_bytes[..];
-        let start = choices.partition_point(|choice| choice.as_bytes() < prefix);
-        choices[start..]
-            .iter()
-            .map_while(move |choice| choice.as_bytes().strip_prefix(prefix))
-    }
+/// Whether `escape` is empty, or can become the first character of `text`.
+fn continues_escape(escape: &[u8], text: &[u8]) -> bool {
+    let chunk = text[..text.len().min(4)].utf8_chunks().next();
+    let character = chunk.and_then(|chunk| chunk.valid().chars().next());
+    escape.is_empty() || character.is_some_and(|character| starts_escape(escape, character))
 }
 
 /// Whether the incomplete `escape` can become `character`. Every character has a `\u` escape.

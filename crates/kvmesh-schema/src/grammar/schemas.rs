@@ -7,9 +7,10 @@ use std::ops::Index;
 use std::sync::Arc;
 
 use bitflags::bitflags;
-use kvmesh_engine::ToolSchema;
 use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
+
+use super::conversions::Units;
 
 pub type NodeId = usize;
 
@@ -38,6 +39,9 @@ bitflags! {
         const STRING = 1 << 4;
         const ARRAY = 1 << 5;
         const OBJECT = 1 << 6;
+        const BOOLEAN = Self::TRUE.bits() | Self::FALSE.bits();
+        /// The types that start with a bracket or a quote.
+        const DELIMITED = Self::STRING.bits() | Self::ARRAY.bits() | Self::OBJECT.bits();
     }
 }
 
@@ -45,7 +49,7 @@ impl Types {
     fn from_schema_name(name: &Value) -> Self {
         match name.as_str() {
             Some("null") => Self::NULL,
-            Some("boolean") => Self::TRUE | Self::FALSE,
+            Some("boolean") => Self::BOOLEAN,
             Some("number" | "integer") => Self::NUMBER,
             Some("string") => Self::STRING,
             Some("array") => Self::ARRAY,
@@ -88,8 +92,7 @@ pub struct Node {
     pub any_of: Vec<NodeId>,
     /// Subschemas that may also describe the value. They only add keys.
     pub conditional_nodes: Vec<NodeId>,
-    /// Marks the call of any tool that is not strict, and its name.
-    pub is_fallback: bool,
+    pub units: Units,
 }
 
 impl Node {
@@ -136,7 +139,7 @@ impl Node {
             || self.other_property.is_some()
             || self.other_item.is_some()
             || self.min_key_count > 0
-            || self.is_fallback;
+            || !self.units.is_empty();
         usize::from(has_other_constraint)
             + self.strings.as_ref().map_or(0, BTreeSet::len)
             + self.properties.len()
@@ -175,34 +178,6 @@ impl Schemas {
             reader.schemas.0[id] = reader.read_node(schema, base);
         }
         root_id
-    }
-
-    /// Adds the schema of the JSON between a call's tags.
-    pub fn add_calls(&mut self, tools: &[ToolSchema]) -> NodeId {
-        let mut calls = Vec::new();
-        for tool in tools.iter().filter(|tool| tool.is_strict) {
-            let name = self.add_constants(&[json!(tool.name)]);
-            let all_of = vec![self.add_schema(&tool.parameters)];
-            let arguments = self.add_node(Node {
-                all_of,
-                ..Node::with_types(Types::OBJECT)
-            });
-            let properties = [("name".into(), name), ("arguments".into(), arguments)];
-            calls.push(self.add_node(Node::with_properties(properties.into())));
-        }
-        if calls.len() < tools.len() {
-            let name = self.add_node(Node {
-                is_fallback: true,
-                ..Node::default()
-            });
-            calls.push(self.add_node(Node {
-                properties: [("name".into(), name)].into(),
-                other_property: Some(ANY_NODE),
-                is_fallback: true,
-                ..Node::with_types(Types::OBJECT)
-            }));
-        }
-        self.add_node(Node::with_branches(calls))
     }
 
     fn add_node(&mut self, node: Node) -> NodeId {
@@ -295,6 +270,7 @@ impl<'a> SchemaReader<'a> {
             .into_iter()
             .filter_map(|(keyword, types)| schema.get(keyword).and(Some(types)))
             .collect();
+        node.units = Units::from_schema(schema);
         self.read_combinations(schema, base, &mut node);
         // The `unevaluated` keywords also depend on what combined subschemas declare.
         let is_combined = !(node.all_of.is_empty() && node.conditional_nodes.is_empty());

@@ -252,8 +252,8 @@ impl Answer {
 
     /// Fails at a call that violates its tool's schema.
     async fn queue_events(&mut self, events: Vec<AnswerEvent>) -> Result<(), EngineError> {
-        for event in events {
-            match &event {
+        for mut event in events {
+            match &mut event {
                 AnswerEvent::Text(text) => self.validator.answer_text += text,
                 AnswerEvent::ToolCall(call) => {
                     if let Some(violation) = self.validator.find_call_violation(call).await? {
@@ -276,13 +276,18 @@ impl Answer {
         let events = self.parser.push_text(&self.assembler.take_remainder())?;
         self.queue_events(events).await?;
         // JSON that only resembles a call is an ordinary answer.
-        for call in self.parser.parse_bare_calls().unwrap_or_default() {
-            if self.validator.find_call_violation(&call).await?.is_some() {
+        for mut call in self.parser.parse_bare_calls().unwrap_or_default() {
+            if self
+                .validator
+                .find_call_violation(&mut call)
+                .await?
+                .is_some()
+            {
                 self.parser.reject_bare_calls();
                 break;
             }
         }
-        let events = self.parser.take_remainder()?;
+        let events = (self.parser).take_remainder(finish_reason == FinishReason::Length)?;
         self.queue_events(events).await?;
         if finish_reason == FinishReason::Stop && !self.has_call {
             self.validator.check_answer().await?;

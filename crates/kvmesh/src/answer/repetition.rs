@@ -179,6 +179,7 @@ mod tests {
                 tools: vec![ToolSchema {
                     name: "set_pixels".into(),
                     is_strict: false,
+                    is_named: false,
                     parameters: serde_json::json!({"minItems": 300}),
                 }],
                 answer_prefix: answer_prefix.into(),

@@ -107,7 +107,7 @@ impl TextAssembler {
 }
 
 /// Returns the index of the longest suffix of `text` that is a prefix of `pattern`.
-pub fn find_partial_match(text: &str, pattern: &str) -> usize {
+fn find_partial_match(text: &str, pattern: &str) -> usize {
     (text.len().saturating_sub(pattern.len())..text.len())
         .find(|&index| {
             text.get(index..)

@@ -1,30 +1,28 @@
 //! Recognizes tool calls in a model's output: `<tool_call>{json}</tool_call>` anywhere, or a
-//! whole answer of bare JSON. A tagged JSON object that is no call of an offered tool is an
-//! error. All other output stays text.
+//! whole answer of bare JSON. A tagged call is returned, or is an error, or is truncated.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use kvmesh_engine::{EngineError, OutputFormat, Sampling, ToolCall};
-use kvmesh_schema::{has_repeated_key, reject_output, replace_inexact_numbers};
+use kvmesh_schema::{
+    CallScanner, MISSING_CALL_RULE, Scan, accepts_bare_calls, count_values, has_repeated_key,
+    reject_output, replace_inexact_numbers,
+};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::AnswerEvent;
-use super::text::find_partial_match;
 
 const OPENING_TAG: &str = ToolCall::OPENING_TAG;
 const CLOSING_TAG: &str = ToolCall::CLOSING_TAG;
-/// In a call without `arguments`, any other key may be a misplaced argument, or part of a tool's
-/// echoed definition.
-const CALL_KEYS: [&str; 4] = ["name", "parameters", "type", "id"];
 
 /// Of the example call in the prompt of a model whose chat template has no tools.
 const EXAMPLE_NAME_JSON: &str = r#""function name""#;
 
 type CallFields<'a> = BTreeMap<String, &'a RawValue>;
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct GeneratedCall {
     pub name: String,
     /// An object on one line, with the model's digits. A `Value` would round long numbers.
@@ -39,6 +37,11 @@ pub struct ToolCallParser {
     has_json_format: bool,
     /// Output that may still become a call.
     buffered_text: String,
+    scanner: CallScanner,
+    /// The leading bytes of `buffered_text` that `scanner` has read.
+    scanned_bytes: usize,
+    /// The index of a tagged call's JSON in `buffered_text`, which then starts with its tags.
+    json_start: Option<usize>,
     /// The leading bytes of `buffered_text` that the client sent itself.
     prefix_bytes: usize,
     has_output: bool,
@@ -58,10 +61,7 @@ impl ToolCallParser {
     pub fn from_sampling(sampling: &Sampling) -> Self {
         let Sampling { format, tools, .. } = sampling;
         let mut parser = Self {
-            // Output that follows the client's schema is data, even if it resembles a call. No
-            // grammar constrains the arguments of a bare call.
-            accepts_bare_calls: !matches!(format, OutputFormat::JsonSchema(_))
-                && !tools.iter().any(|tool| tool.is_strict),
+            accepts_bare_calls: accepts_bare_calls(format, tools),
             has_json_format: matches!(format, OutputFormat::Json | OutputFormat::JsonSchema(_)),
             ..Self::new(tools.iter().map(|tool| tool.name.clone()).collect())
         };
@@ -93,60 +93,87 @@ impl ToolCallParser {
             self.emit_text(self.buffered_text.len(), &mut events);
             return Ok(events);
         }
-        while let Some(start) = self.buffered_text.find(OPENING_TAG) {
-            self.emit_text(start, &mut events);
-            let Some(end) = self.find_closing_tag() else {
+        loop {
+            let Some(start) = self.find_call_start(&mut events)? else {
                 return Ok(events);
             };
-            let call = self.parse_tagged_call(&self.buffered_text[OPENING_TAG.len()..end])?;
-            let end = end + CLOSING_TAG.len();
-            match call {
-                Some(call) => {
-                    events.push(AnswerEvent::ToolCall(call));
-                    self.buffered_text.drain(..end);
-                    self.prefix_bytes = 0;
-                    self.has_output = true;
-                    self.follows_call = true;
-                }
-                None => self.emit_text(end, &mut events),
-            }
+            let Some(end) = self.find_closing_tag(start) else {
+                return Ok(events);
+            };
+            let call = self.parse_tagged_call(&self.buffered_text[start..end])?;
+            self.emit_call(call, end + CLOSING_TAG.len(), &mut events);
         }
-        self.emit_text(
-            find_partial_match(&self.buffered_text, OPENING_TAG),
-            &mut events,
-        );
-        Ok(events)
     }
 
-    /// Resolves the buffered output at the end of an answer.
-    pub fn take_remainder(&mut self) -> Result<Vec<AnswerEvent>, EngineError> {
-        let calls = match self.buffered_text.strip_prefix(OPENING_TAG) {
+    /// Resolves the buffered output at the end of an answer. If it `is_truncated`, an incomplete
+    /// call stays text.
+    pub fn take_remainder(&mut self, is_truncated: bool) -> Result<Vec<AnswerEvent>, EngineError> {
+        let (mut events, end) = (Vec::new(), self.buffered_text.len());
+        if self.has_incomplete_call() && is_truncated {
+            self.emit_text(end, &mut events);
+        } else if let Some(start) = self.json_start {
             // Models often end the answer without the closing tag.
-            Some(text) => self.parse_tagged_call(text)?.map(|call| vec![call]),
-            None => self.parse_bare_calls(),
-        };
-        let mut events = Vec::new();
-        match calls {
-            Some(calls) => events.extend(calls.into_iter().map(AnswerEvent::ToolCall)),
-            None => self.emit_text(self.buffered_text.len(), &mut events),
+            let call = self.parse_tagged_call(&self.buffered_text[start..])?;
+            self.emit_call(call, end, &mut events);
+        } else if self.scanner.count_tags() > 0 {
+            return Err(self.reject_missing_call());
+        } else if let Some(calls) = self.parse_bare_calls() {
+            events.extend(calls.into_iter().map(AnswerEvent::ToolCall));
+        } else {
+            self.emit_text(end, &mut events);
         }
         Ok(events)
     }
 
-    /// Returns the index of the tag that closes the one at the buffer's start.
-    fn find_closing_tag(&self) -> Option<usize> {
-        let tags = self.buffered_text.match_indices(CLOSING_TAG);
-        tags.map(|(index, _)| index).find(|&index| {
-            let json = &self.buffered_text[OPENING_TAG.len()..index];
+    /// Emits the text before the next call, and returns the index of that call's JSON.
+    fn find_call_start(
+        &mut self,
+        events: &mut Vec<AnswerEvent>,
+    ) -> Result<Option<usize>, EngineError> {
+        while self.json_start.is_none() && self.scanned_bytes < self.buffered_text.len() {
+            let (index, mut scanner) = (self.scanned_bytes, self.scanner.clone());
+            let markup_bytes = scanner.count_pending_bytes();
+            match scanner.push_byte(self.buffered_text.as_bytes()[index]) {
+                Scan::Text => {}
+                Scan::CallStart => {
+                    self.emit_text(index - markup_bytes, events);
+                    self.json_start = Some(markup_bytes);
+                }
+                Scan::SentenceStart => {
+                    self.emit_text(index - markup_bytes, events);
+                    self.drain_text(markup_bytes);
+                }
+                Scan::MissingCall => return Err(self.reject_missing_call()),
+            }
+            (self.scanner, self.scanned_bytes) = (scanner, self.scanned_bytes + 1);
+        }
+        if self.json_start.is_none() {
+            let end = self.scanned_bytes - self.scanner.count_pending_bytes();
+            self.emit_text(end, events);
+        }
+        Ok(self.json_start)
+    }
+
+    fn reject_missing_call(&self) -> EngineError {
+        let text: String = self.buffered_text.chars().take(60).collect();
+        reject_output("call", &format!("`{text}` violates {MISSING_CALL_RULE}"))
+    }
+
+    /// Returns the index of the tag that closes the call whose JSON begins at `start`.
+    fn find_closing_tag(&self, start: usize) -> Option<usize> {
+        let tags = self.buffered_text[start..].match_indices(CLOSING_TAG);
+        tags.map(|(index, _)| start + index).find(|&index| {
             // The tag may be inside a JSON string.
-            !serde_json::from_str::<&RawValue>(json).is_err_and(|error| error.is_eof())
+            !is_incomplete_json(&self.buffered_text[start..index])
         })
     }
 
-    /// Whether the output ends inside a tagged call's JSON.
+    /// Whether the output ends after a call's tag, and before the end of its JSON.
     pub fn has_incomplete_call(&self) -> bool {
-        let json = self.buffered_text.strip_prefix(OPENING_TAG);
-        json.is_some_and(|json| matches!(self.parse_tagged_call(json), Ok(None)))
+        match self.json_start {
+            Some(start) => is_incomplete_json(&self.buffered_text[start..]),
+            None => self.scanner.count_tags() > 0,
+        }
     }
 
     /// Returns the calls without tags that [`Self::take_remainder`] would return.
@@ -165,28 +192,24 @@ impl ToolCallParser {
         self.accepts_bare_calls = false;
     }
 
-    /// Returns `None` if `json` is no JSON object, or only repeats the prompt's example.
+    /// Returns `None` if `json` only repeats the prompt's example.
     fn parse_tagged_call(&self, json: &str) -> Result<Option<GeneratedCall>, EngineError> {
-        let is_example = |fields: &CallFields| {
-            fields
-                .get("name")
-                .is_some_and(|name| name.get() == EXAMPLE_NAME_JSON)
-        };
-        let fields = serde_json::from_str(json)
-            .ok()
-            .filter(|fields| !is_example(fields));
-        let call = fields.map(|fields| self.convert_call(&fields)).transpose();
+        let call = parse_fields(json).and_then(|fields| match fields.get("name") {
+            Some(name) if name.get() == EXAMPLE_NAME_JSON => Ok(None),
+            _ => self.convert_call(&fields).map(Some),
+        });
         call.map_err(|violation| reject_output("call", &violation))
     }
 
+    /// JSON that only names a tool, or repeats its definition, is no call.
     fn parse_bare_call(&self, json: &str) -> Option<GeneratedCall> {
-        let fields: CallFields = serde_json::from_str(json).ok()?;
-        let parameters = fields
-            .get("parameters")
-            .map(|json| json.get().parse::<Value>());
-        let is_definition =
-            matches!(parameters, Some(Ok(schema)) if schema["properties"].is_object());
-        self.convert_call(&fields).ok().filter(|_| !is_definition)
+        let fields = parse_fields(json).ok()?;
+        let is_call = match fields.get("parameters") {
+            Some(json) => !(json.get().parse::<Value>())
+                .is_ok_and(|schema| schema["properties"].is_object() || schema["type"] == "object"),
+            None => fields.contains_key("arguments"),
+        };
+        self.convert_call(&fields).ok().filter(|_| is_call)
     }
 
     /// An error describes the violation.
@@ -199,39 +222,66 @@ impl ToolCallParser {
                 let names = &self.tool_names;
                 format!(r#"at "/name": {name_json} is not one of the offered tools {names:?}"#)
             })?;
-        if !fields.contains_key("arguments")
-            && let Some(key) = fields.keys().find(|key| !CALL_KEYS.contains(&key.as_str()))
+        // Llama 3's chat template names the arguments `parameters`.
+        let arguments_key = match fields.contains_key("arguments") {
+            true => "arguments",
+            false => "parameters",
+        };
+        let field = fields.get(arguments_key);
+        // Any other member may be a misplaced argument.
+        let is_part_of_call = |key: &str, json: &str| match key {
+            "type" => json == r#""function""#,
+            "id" => field.is_some() && json.starts_with(r#""call"#),
+            _ => key == "name" || key == arguments_key,
+        };
+        if let Some((key, _)) =
+            (fields.iter()).find(|(key, json)| !is_part_of_call(key, json.get()))
         {
+            let position = field.map_or("instead of", |_| "beside");
             return Err(format!(
-                r#"at "": it has the key {key:?} instead of "arguments""#
+                r#"at "": it has the key {key:?} {position} "arguments""#
             ));
         }
-        // Llama 3's chat template names the arguments `parameters`.
-        let field = fields.get("arguments").or(fields.get("parameters"));
         let json = match field.map_or("null", |field| field.get()) {
             "null" => "{}".to_owned(),
             // As in OpenAI's API, the arguments may be a string of JSON.
             json => serde_json::from_str(json).unwrap_or_else(|_| json.to_owned()),
         };
-        let exact_json = replace_inexact_numbers(&json, quote_number);
-        let arguments = serde_json::from_str(&exact_json)
-            .ok()
-            .filter(Value::is_object)
+        let arguments_json = compact_arguments(&json)
             .ok_or_else(|| format!(r#"at "/arguments": {json} is not an object"#))?;
-        let arguments_json = match exact_json {
-            Cow::Borrowed(json) if !has_repeated_key(json, &arguments) => arguments.to_string(),
-            _ => json.replace(['\n', '\r'], ""),
-        };
         Ok(GeneratedCall {
             name,
             arguments_json,
         })
     }
 
-    fn emit_text(&mut self, end: usize, events: &mut Vec<AnswerEvent>) {
-        let drained_text: String = self.buffered_text.drain(..end).collect();
-        let generated_bytes = end.saturating_sub(self.prefix_bytes);
+    /// Emits the first `end` bytes as `call`, or without one as text.
+    fn emit_call(
+        &mut self,
+        call: Option<GeneratedCall>,
+        end: usize,
+        events: &mut Vec<AnswerEvent>,
+    ) {
+        match call {
+            Some(call) => {
+                events.push(AnswerEvent::ToolCall(call));
+                self.drain_text(end);
+                (self.has_output, self.follows_call) = (true, true);
+            }
+            None => self.emit_text(end, events),
+        }
+        (self.scanner, self.json_start) = (CallScanner::default(), None);
+    }
+
+    fn drain_text(&mut self, end: usize) -> String {
         self.prefix_bytes = self.prefix_bytes.saturating_sub(end);
+        self.scanned_bytes = self.scanned_bytes.saturating_sub(end);
+        self.buffered_text.drain(..end).collect()
+    }
+
+    fn emit_text(&mut self, end: usize, events: &mut Vec<AnswerEvent>) {
+        let generated_bytes = end.saturating_sub(self.prefix_bytes);
+        let drained_text = self.drain_text(end);
         let text = if self.follows_call {
             drained_text.trim_start()
         } else {
@@ -247,6 +297,33 @@ impl ToolCallParser {
             events.push(AnswerEvent::Text(text[start..].to_owned()));
         }
     }
+}
+
+fn is_incomplete_json(json: &str) -> bool {
+    serde_json::from_str::<&RawValue>(json).is_err_and(|error| error.is_eof())
+}
+
+/// An error describes the violation.
+fn parse_fields(json: &str) -> Result<CallFields<'_>, String> {
+    let fields: CallFields =
+        serde_json::from_str(json).map_err(|error| format!("it is not valid JSON: {error}"))?;
+    let distinct_json = serde_json::to_string(&fields).unwrap_or_default();
+    match count_values(json.as_bytes()) == count_values(distinct_json.as_bytes()) {
+        true => Ok(fields),
+        false => Err(r#"at "": it repeats a key"#.into()),
+    }
+}
+
+/// Returns the object `json` on one line, with all its digits and members.
+pub fn compact_arguments(json: &str) -> Option<String> {
+    // The replacement would make an invalid number valid.
+    serde_json::from_str::<&RawValue>(json).ok()?;
+    let exact_json = replace_inexact_numbers(json, quote_number);
+    let arguments = (serde_json::from_str(&exact_json).ok()).filter(Value::is_object)?;
+    Some(match exact_json {
+        Cow::Borrowed(json) if !has_repeated_key(json, &arguments) => arguments.to_string(),
+        _ => json.replace(['\n', '\r'], ""),
+    })
 }
 
 /// For a call in a request's history. Decodes `arguments` if they are a string of JSON, as in OpenAI's
@@ -291,6 +368,7 @@ mod tests {
             name: "turn_on".into(),
             parameters: json!({}),
             is_strict: false,
+            is_named: false,
         }];
         let characters: Vec<char> = output.chars().collect();
         for token_length in 1..=characters.len() {
@@ -299,7 +377,7 @@ mod tests {
                 .chunks(token_length)
                 .flat_map(|token| parser.push_text(&String::from_iter(token)).unwrap())
                 .collect();
-            events.extend(parser.take_remainder().unwrap());
+            events.extend(parser.take_remainder(true).unwrap());
             let (mut text, mut arguments) = (String::new(), Vec::new());
             for event in events {
                 match event {
@@ -391,6 +469,50 @@ mod tests {
         );
         let definition = r#"{"name": "turn_on", "parameters": {"properties": {}}}"#;
         assert_parsed(definition, definition, &[]);
+    }
+
+    #[test]
+    fn repeated_and_stray_tags_are_omitted() {
+        let call = r#"{"name": "turn_on"}</tool_call>"#;
+        let output = format!("<tool_call>{call}\n<tool_call>\n<tool_call>\n{call}");
+        assert_parsed(&output, "", &[json!({}), json!({})]);
+        assert_parsed(
+            &format!("A <tool_call> tag: <tool_call>{call}"),
+            "A <tool_call> tag: ",
+            &[json!({})],
+        );
+        assert_parsed("<tool_call>Hello, Zoë!", "Hello, Zoë!", &[]);
+    }
+
+    #[test]
+    fn tagged_call_that_cannot_be_returned_whole_is_an_error() {
+        for call in [
+            "",
+            "not JSON</tool_call>",
+            "Turn_on()</tool_call>",
+            r#"[{"name": "turn_on"}]"#,
+            r#"{"name": "turn_on", "arguments": {"#,
+            r#"{"name": "turn_on"} {"name": "turn_on"}</tool_call>"#,
+            r#"{"name": "turn_on", "id": 5}"#,
+            r#"{"name": "turn_on", "type": "lamp"}"#,
+            r#"{"name": "turn_on", "arguments": {}, "room": "hall"}"#,
+            r#"{"name": "turn_on", "arguments": {"x": 1}, "arguments": {}}"#,
+            r#"{"name": "turn_on", "arguments": "{\"id\": 0123456789012345678901}"}"#,
+        ] {
+            let mut parser = ToolCallParser::new(vec!["turn_on".into()]);
+            let result = parser.push_text(&format!("<tool_call>{call}"));
+            assert!(result.and(parser.take_remainder(false)).is_err(), "{call}");
+        }
+    }
+
+    #[test]
+    fn json_that_only_names_a_tool_is_text() {
+        for output in [
+            r#"{"name": "turn_on", "type": "function"}"#,
+            r#"{"name": "turn_on", "parameters": {"type": "object"}}"#,
+        ] {
+            assert_parsed(output, output, &[]);
+        }
     }
 
     #[test]

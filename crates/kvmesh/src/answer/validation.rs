@@ -1,5 +1,4 @@
-//! Checks finished output against the client's schemas. A grammar enforces at most types, keys and
-//! string constants, and none constrains a call without tags.
+//! Checks finished output against the client's schemas, and converts the arguments of calls.
 
 use std::sync::Arc;
 
@@ -7,7 +6,7 @@ use kvmesh_engine::EngineError;
 use kvmesh_schema::{ProcessQueue, SchemaError, SchemaProcess, reject_output};
 use serde::de::IgnoredAny;
 
-use super::GeneratedCall;
+use super::tool_calls::{GeneratedCall, compact_arguments};
 
 #[derive(Default)]
 pub struct OutputRules {
@@ -39,27 +38,28 @@ pub struct OutputValidator {
 }
 
 impl OutputValidator {
+    /// Converts the arguments of `call` if they do not fit as they are.
     pub async fn find_call_violation(
         &self,
-        call: &GeneratedCall,
+        call: &mut GeneratedCall,
     ) -> Result<Option<String>, EngineError> {
-        let (rules, name, json) = (
-            self.rules.clone(),
-            call.name.clone(),
-            call.arguments_json.clone(),
-        );
+        let (rules, original) = (self.rules.clone(), call.clone());
         let job = move |process: &mut SchemaProcess| {
-            let mut violation = None;
+            let mut result = (original.arguments_json.clone(), None);
             // Several tools may have one name.
-            for rule in rules.tool_rules.iter().filter(|rule| rule.name == name) {
-                violation = convert_result(rule.find_violation(process, &json))?;
-                if violation.is_none() {
+            for rule in (rules.tool_rules.iter()).filter(|rule| rule.name == original.name) {
+                let mut json = original.arguments_json.clone();
+                let violation = convert_result(rule.find_violation(process, &mut json))?;
+                result = (json, violation);
+                if result.1.is_none() {
                     break;
                 }
             }
-            Ok(violation)
+            Ok::<_, EngineError>(result)
         };
-        self.queue.run_job(job).await
+        let (json, violation) = self.queue.run_job(job).await?;
+        call.arguments_json = json;
+        Ok(violation)
     }
 
     /// For an answer without calls that the model has ended.
@@ -86,13 +86,22 @@ impl ToolRule {
     fn find_violation(
         &self,
         process: &mut SchemaProcess,
-        json: &str,
+        json: &mut String,
     ) -> Result<Option<String>, SchemaError> {
         match process.load_validator(&self.schema) {
             // Only a tool that is not strict can have an invalid schema.
-            Err(SchemaError::Invalid(_)) => Ok(None),
-            result => result.and_then(|()| process.find_violation(json)),
+            Err(SchemaError::Invalid(_)) => return Ok(None),
+            result => result?,
         }
+        let Some(violation) = process.find_violation(json)? else {
+            return Ok(None);
+        };
+        let converted_json = process.convert_arguments(&self.schema, json)?;
+        match converted_json.as_deref().and_then(compact_arguments) {
+            Some(converted_json) => *json = converted_json,
+            None => return Ok(Some(violation)),
+        }
+        process.find_violation(json)
     }
 }
 

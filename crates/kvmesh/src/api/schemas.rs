@@ -57,13 +57,14 @@ pub fn admit_schemas(
             .map_err(|error| error.into_engine_error(&subject))?;
     }
     let convert_tool = |tool: CallableTool| {
-        // Of a tool that is not strict, only the repetition detector reads the parsed schema.
+        // Only the drafts and the repetition detector read the parsed schema.
         let is_admitted = tool.is_strict || budget.charge_schema(&tool.parameters).is_ok();
         let parameters = is_admitted.then(|| tool.parameters.parse::<Value>().ok());
         let schema = ToolSchema {
             name: tool.name.clone(),
             parameters: parameters.flatten().unwrap_or_default(),
             is_strict: tool.is_strict,
+            is_named: tool.is_named,
         };
         let rule = ToolRule {
             name: tool.name,

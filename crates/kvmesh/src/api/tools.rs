@@ -5,7 +5,7 @@ use serde_json::{Value, json};
 use super::ApiError;
 use super::json_limits::check_count;
 
-/// Each tool adds rules to the grammar. OpenAI's limit is 128.
+/// OpenAI's limit is 128.
 const MAX_TOOL_COUNT: usize = 512;
 
 #[derive(Default, PartialEq)]
@@ -41,8 +41,9 @@ pub struct CallableTool {
     pub name: String,
     /// The client's schema, as JSON.
     pub parameters: String,
-    /// `parameters` guide the model, and fail the request if they are unsupported.
+    /// Unsupported `parameters` fail the request.
     pub is_strict: bool,
+    pub is_named: bool,
 }
 
 pub fn list_callable_tools(
@@ -75,6 +76,7 @@ pub fn list_callable_tools(
             name: name.to_owned(),
             parameters: parameters.to_string(),
             is_strict,
+            is_named: matches!(choice, ToolChoice::Named(_)),
         });
     }
     if is_required && schemas.is_empty() {
