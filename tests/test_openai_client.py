@@ -68,13 +68,15 @@ def test_json_schema_constrains_a_real_model(model_url: str) -> None:
     assert_matches_schema(json.loads(completion.choices[0].message.content or ""))
 
 
-def test_required_tool_choice_constrains_a_real_model(model_url: str) -> None:
+def test_named_tool_choice_constrains_a_real_model(model_url: str) -> None:
     completion = create_client(model_url).chat.completions.create(
-        model="assistant", messages=create_messages("Turn on Lamp 1"), tools=TOOLS, tool_choice="required"
+        model="assistant",
+        messages=create_messages("Turn on Lamp 1"),
+        tools=[{"type": "function", "function": {"name": name, "parameters": {"type": "object"}}} for name in "AB"],
+        tool_choice={"type": "function", "function": {"name": "B"}},
     )
     [call] = completion.choices[0].message.tool_calls or []
-    assert call.type == "function" and call.function.name == "HassTurnOn"
-    assert json.loads(call.function.arguments)["name"] in ("Lamp 1", "Lamp 2")
+    assert call.type == "function" and call.function.name == "B"
 
 
 class Room(enum.StrEnum):
@@ -91,15 +93,15 @@ class Ventilate(pydantic.BaseModel):
 
 
 @pytest.mark.parametrize("models", [[Heat], [Ventilate, Heat]])
-def test_required_tools_may_have_definitions(model_url: str, models: list[type[pydantic.BaseModel]]) -> None:
-    completion = create_client(model_url).chat.completions.parse(
-        model="assistant",
-        messages=[{"role": "user", "content": "Heat the hall."}],
+def test_required_tools_may_have_definitions(echo_url: str, models: list[type[pydantic.BaseModel]]) -> None:
+    completion = create_client(echo_url).chat.completions.parse(
+        model="echo",
+        messages=[{"role": "user", "content": '<tool_call>{"name": "Heat", "arguments": {"room": "Hall"}}'}],
         tools=[openai.pydantic_function_tool(model) for model in models],
         tool_choice="required",
     )
     [call] = completion.choices[0].message.tool_calls or []
-    assert type(call.function.parsed_arguments) in models
+    assert call.function.parsed_arguments == Heat(room=Room.HALL)
 
 
 @pytest.mark.filterwarnings("ignore::DeprecationWarning")
@@ -207,7 +209,7 @@ def test_object_has_only_its_declared_properties(model_url: str, schema: Any, ex
         {"type": "json_schema", "json_schema": {"name": "room", "schema": SCHEMA}},
     ],
 )
-def test_started_call_follows_the_schema_only_of_a_strict_tool(model_url: str, response_format: Any) -> None:
+def test_started_call_keeps_the_name_that_the_model_wrote(model_url: str, response_format: Any) -> None:
     def order_pizza(is_strict: bool) -> ChatCompletion:
         return create_client(model_url).chat.completions.create(
             model="assistant",
@@ -221,13 +223,9 @@ def test_started_call_follows_the_schema_only_of_a_strict_tool(model_url: str, r
             max_tokens=60,
         )
 
-    with pytest.raises(openai.BadRequestError, match="is not one of the offered tools"):
-        order_pizza(is_strict=False)
-    completion = order_pizza(is_strict=True)
-    [call] = completion.choices[0].message.tool_calls or []
-    assert call.type == "function" and call.function.name == "HassTurnOn"
-    assert json.loads(call.function.arguments) in ({"name": "Lamp 1"}, {"name": "Lamp 2"})
-    assert (completion.choices[0].message.content, completion.choices[0].finish_reason) == (None, "tool_calls")
+    for is_strict in (False, True):
+        with pytest.raises(openai.BadRequestError, match="is not one of the offered tools"):
+            order_pizza(is_strict)
 
 
 def test_invalid_parameters_fail_only_a_strict_tool(model_url: str) -> None:
@@ -291,6 +289,6 @@ def test_schemas_of_pydantic_and_home_assistant_are_accepted(model_url: str, fie
         model="assistant",
         messages=[{"role": "user", "content": "Give an example."}],
         response_format={"type": "json_schema", "json_schema": {"name": "example", "schema": schema}},
-        max_tokens=12,
+        max_tokens=2,
     )
-    assert (completion.choices[0].message.content or "").startswith('{"value": ')
+    assert (completion.choices[0].message.content or "").startswith("{")

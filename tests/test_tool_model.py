@@ -52,14 +52,17 @@ def test_output_is_what_the_model_writes_without_a_grammar(tool_model_url: str, 
         ({"celsius": 5}, {"celsius": 5}, "returned although invalid"),
         ({"celsius": 5}, None, "refused"),
         ({"room": "garage"}, {"room": "hall"}, "choice"),
-        ({"level": 20}, {"celsius": 20}, "choice"),
+        ({"level": 20}, {"celsius": 20}, "substituted"),
+        ({"celsius": "20"}, {"celsius": 20}, "conversion"),
+        ({"celsius": "warm"}, {"celsius": 20}, "substituted"),
+        ({"note": 1, "celsius": None}, {"note": 1}, "conversion"),
     ],
 )
 def test_checker_distinguishes_choices_from_substitutions(reference: Any, actual: Any, expected_verdict: str) -> None:
     assert judge_output(THERMOSTAT_CASE, reference, actual) == expected_verdict
 
 
-def test_checker_allows_no_choice_in_an_optional_call() -> None:
+def test_checker_allows_no_choice_in_a_call() -> None:
     reference, actual = ({"name": name, "arguments": {}} for name in ["turn_off", "turn_on"])
     verdicts = [judge_output(replace(THERMOSTAT_CASE, mode=mode), reference, actual) for mode in ["auto", "strict"]]
-    assert verdicts == ["substituted", "choice"]
+    assert verdicts == ["substituted", "substituted"]

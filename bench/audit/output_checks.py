@@ -8,8 +8,9 @@ import urllib.error
 import urllib.request
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from datetime import date, datetime, time
+from itertools import zip_longest
 from pathlib import Path
 from typing import Any
 
@@ -30,21 +31,21 @@ class OutputResult:
     actual: Any
     reference_text: str
     error: str
-    # One of VIOLATIONS, "equal", "choice" or "refused".
+    # One of VIOLATIONS, "equal", "conversion", "choice" or "refused".
     verdict: str
     # "right", "wrong" or "failed", by the values in the prompt.
     outcome: str
 
 
 @contextmanager
-def run_tool_model(binary_directory: Path) -> Iterator[str]:
+def run_tool_model(binary_directory: Path, model_path: Path = TOOL_MODEL_PATH) -> Iterator[str]:
     """Yield the URL of a box that uses one core."""
-    assert TOOL_MODEL_PATH.exists(), "run scripts/get-model.sh granite-4.0-350m first"
+    assert model_path.exists(), "run scripts/get-model.sh granite-4.0-350m first"
     with tempfile.TemporaryDirectory() as directory:
         config_path = Path(directory, "kvmesh.toml")
         config_path.write_text(
             f'data_directory = "{directory}/data"\nhttp.listen_address = "127.0.0.1:0"\n'
-            f'model = {{ path = "{TOOL_MODEL_PATH}", context_tokens = 1024, thread_count = 1 }}'
+            f'model = {{ path = "{model_path}", context_tokens = 1024, thread_count = 1 }}'
         )
         command = [str(binary_directory / "kvmesh"), "serve", "--json", "--config", str(config_path)]
         with run_process([*command, "--log-level", "error"], stdout=subprocess.PIPE) as process:
@@ -70,7 +71,11 @@ def request_reference(url: str, case: OutputCase) -> tuple[str, int]:
     environment = jinja2.Environment()
     environment.filters["tojson"] = lambda value: json.dumps(value, ensure_ascii=False)
     template = environment.from_string(post_json(f"{url}/api/show", {"model": ""})[0]["template"])
-    prompt = template.render(messages=case.messages, tools=case.list_tools(), add_generation_prompt=True)
+    # A box does not render `strict`.
+    mode = case.mode.replace("strict", "auto")
+    prompt = template.render(
+        messages=case.messages, tools=replace(case, mode=mode).list_tools(), add_generation_prompt=True
+    )
     body = {"prompt": prompt, "max_tokens": MAX_TOKENS, "temperature": 0}
     [response] = post_json(f"{url}/v1/completions", body)
     return response["choices"][0]["text"], response["usage"]["prompt_tokens"]
@@ -110,6 +115,7 @@ def parse_json(text: str) -> Any:
 
 
 def parse_reference(case: OutputCase, text: str) -> Any:
+    text = re.sub(r'(?<=": )\+(?=\d)', "", text)
     if case.mode == "format":
         return parse_json(text)
     # A surplus brace is no part of the call.
@@ -147,42 +153,67 @@ def is_valid(schema: Any, value: Any) -> bool:
     return jsonschema.Draft202012Validator(schema, format_checker=checker).is_valid(value)
 
 
-def is_choice(schema: Any, reference: Any, actual: Any) -> bool:
-    """Whether the first difference of the values is one of a type, a key or a string constant."""
+def is_conversion(reference: Any, actual: Any) -> bool:
+    """Whether the manual's table lets the scalar `reference` arrive as `actual`."""
+    text = (reference if isinstance(reference, str) else json.dumps(reference)).lower()
+    match actual:
+        case bool():
+            return bool(re.fullmatch(r"true|1|yes([,.!].*)?" if actual else r"false|0|no([,.!].*)?", text))
+        case int() | float():
+            return isinstance(reference, str) and parse_json(re.sub(r"^[+$€]| ?(%|€|°c|°f)$", "", text)) == actual
+        case str():
+            return reference is not None and text.replace(" ", "_") == actual.lower().replace(" ", "_")
+    return actual is None and text in ("", "n/a", "none", "null")
+
+
+def compare_values(schema: Any, reference: Any, actual: Any, is_format: bool) -> str:
+    """Return the verdict on two JSON values. After a choice, the model's later values may differ."""
+    verdict, members = "equal", list[tuple[Any, Any, Any]]()
     if isinstance(reference, dict) and isinstance(actual, dict):
-        properties = schema.get("properties", {})
-        actual_keys = iter(actual)
+        properties, required_keys = schema.get("properties", {}), set(schema.get("required", []))
         for key, value in reference.items():
-            if key != next(actual_keys, None):
-                return bool(properties) and key not in properties
-            if value != actual[key]:
-                return is_choice(properties.get(key, schema.get("additionalProperties", {})), value, actual[key])
-        return any(key not in reference for key in schema.get("required", []))
-    if isinstance(reference, list) and isinstance(actual, list):
-        differences = [pair for pair in zip(reference, actual, strict=False) if pair[0] != pair[1]]
-        return bool(differences) and is_choice(schema.get("items", {}), *differences[0])
-    if isinstance(reference, str) and isinstance(actual, str):
-        return "enum" in schema and reference not in schema["enum"]
-    are_numbers = {type(reference), type(actual)} <= {int, float}
-    return reference is not None and not are_numbers and not is_valid(schema, reference)
-
-
-def has_undeclared_key(case: OutputCase, reference: Any) -> bool:
-    values = reference if case.mode == "format" else reference["arguments"]
-    return not set(values) <= set(case.schema["properties"])
+            if key in actual:
+                members.append((properties.get(key, {}), value, actual[key]))
+            elif value is None and key in properties or is_format and properties and key not in properties:
+                verdict = "conversion"
+                if key not in properties and required_keys - set(list(reference)[: list(reference).index(key)]):
+                    members.append((None, None, None))
+            else:
+                members.append(({}, value, ...))
+        new_keys = actual.keys() - reference.keys()
+        members += [(None, None, None)] if is_format and new_keys & required_keys else [({}, ..., 0)] * len(new_keys)
+    elif isinstance(reference, list) and isinstance(actual, list):
+        members = [(schema.get("items", {}), *pair) for pair in zip_longest(reference, actual, fillvalue=...)]
+    elif reference is ... or actual is ...:
+        return "substituted"
+    elif reference != actual or isinstance(reference, bool) != isinstance(actual, bool):
+        if is_conversion(reference, actual):
+            return "conversion"
+        is_opening = all(isinstance(value, str | list | dict) for value in (reference, actual))
+        is_constant = isinstance(actual, str) and "enum" in schema and reference not in [None, False, *schema["enum"]]
+        is_choice = is_constant or is_opening and type(reference) is not type(actual)
+        return "choice" if is_format and is_choice else "substituted"
+    for member_schema, expected_value, value in members:
+        # A member without a schema stands for the choice of a required key.
+        member_verdict = (
+            "choice" if member_schema is None else compare_values(member_schema, expected_value, value, is_format)
+        )
+        if member_verdict in ("choice", "substituted"):
+            return member_verdict
+        verdict = verdict if member_verdict == "equal" else member_verdict
+    return verdict
 
 
 def judge_output(case: OutputCase, reference: Any, actual: Any) -> str:
-    schema = create_output_schema(case)
-    offers_choice = case.mode != "auto"
+    schema, is_format = create_output_schema(case), case.mode == "format"
     if actual is None:
-        is_due = is_valid(schema, reference) and not (offers_choice and has_undeclared_key(case, reference))
+        is_due = is_valid(schema, reference) and (not is_format or set(reference) <= set(schema["properties"]))
         return "refused although valid" if is_due else "refused"
     if not is_valid(schema, actual):
         return "returned although invalid"
-    if actual == reference:
-        return "equal"
-    return "choice" if offers_choice and (reference is None or is_choice(schema, reference, actual)) else "substituted"
+    if reference is None:
+        return "choice" if case.mode in ("format", "required") else "substituted"
+    return compare_values(schema, reference, actual, is_format)
 
 
 def judge_outcome(case: OutputCase, actual: Any) -> str:

@@ -1,4 +1,5 @@
-"""Checks that a returned call or JSON value is what the model writes without a grammar, or a requested choice.
+"""Checks that a returned call or JSON value is what the model writes without a grammar, converted or chosen
+as the manual allows.
 
 Needs `scripts/get-model.sh granite-4.0-350m`. Prints each violation, and how many requests were right, wrong or failed.
 Exits with 1 after a violation.

@@ -51,6 +51,7 @@ fn create_tool(name: &str, is_strict: bool) -> ToolSchema {
         name: name.into(),
         parameters: create_schema(json!({"enum": ["oven", "lamp"]})),
         is_strict,
+        is_named: false,
     }
 }
 
@@ -60,7 +61,24 @@ fn format_call(name: &str, arguments: &str) -> String {
 
 #[test]
 fn value_outside_its_schema_reaches_the_validator_unchanged() {
+    let light = json!({"properties": {"kind": {"const": "light"}, "level": {"type": "integer"}}});
+    let lock = json!({"properties": {"kind": {"const": "lock"}, "code": {"type": "string"}}});
     for (field, preferred, substitute) in [
+        (
+            json!({"enum": [{"x": true}]}),
+            r#"{"x": false}"#,
+            r#"{"x": true}"#,
+        ),
+        (
+            json!({"oneOf": [light, lock]}),
+            r#"{"kind": "lock", "level": 1}"#,
+            r#"{"kind": "lock", "code": "1"}"#,
+        ),
+        (
+            json!({"oneOf": [light, lock]}),
+            r#"{"level": 1, "kind": "lock"}"#,
+            r#"{"level": 1, "kind": "light"}"#,
+        ),
         (json!({"type": "number", "minimum": 16}), "5", "50"),
         (json!({"type": "integer", "maximum": 1000}), "1500", "150"),
         (json!({"type": "integer", "minimum": 0}), "-5", "5"),
@@ -189,7 +207,7 @@ fn keys_come_in_any_order_and_each_once() {
         r#"{"age": 34, "age": 35}"#,
         r#"{"age": 34, "city": "Porto"}"#,
     ];
-    check_json(&schema, &scripts, Ok(scripts[1]));
+    check_json(&schema, &scripts, Err("keys are distinct"));
 }
 
 #[test]
@@ -243,33 +261,16 @@ fn refused_delimiter_does_not_prolong_a_value() {
 }
 
 #[test]
-fn types_keys_and_constants_are_choices() {
-    let light = json!({"properties": {"kind": {"const": "light"}, "level": {"type": "integer"}}});
-    let lock = json!({"properties": {"kind": {"const": "lock"}, "code": {"type": "string"}}});
+fn openings_required_keys_and_constants_are_choices() {
     for (field, preferred, expected) in [
         (
             json!({"enum": ["oven", "lamp"]}),
             r#""garage""#,
             r#""lamp""#,
         ),
-        (
-            json!({"enum": [{"x": true}]}),
-            r#"{"x": false}"#,
-            r#"{"x": true}"#,
-        ),
         (json!({"type": "integer"}), r#""34""#, "34"),
         (json!({"type": "string"}), "0171", r#""0171""#),
         (json!({"items": {}}), r#""milk""#, r#"["milk"]"#),
-        (
-            json!({"oneOf": [light, lock]}),
-            r#"{"kind": "lock", "level": 1}"#,
-            r#"{"kind": "lock", "code": "1"}"#,
-        ),
-        (
-            json!({"oneOf": [light, lock]}),
-            r#"{"level": 1, "kind": "lock"}"#,
-            r#"{"level": 1, "kind": "light"}"#,
-        ),
         (
             json!({"additionalProperties": true, "required": ["id"]}),
             r#"{"x": 1}"#,
@@ -314,6 +315,7 @@ fn undeclared_argument_never_becomes_an_optional_one() {
         name: "dim".into(),
         parameters: json!({"properties": {"room": {}, "level": {}}, "required": ["room"]}),
         is_strict: true,
+        is_named: false,
     }];
     let check_call = |arguments: &[&str], expected: &str| {
         let calls = Vec::from_iter(arguments.iter().map(|json| format_call("dim", json)));
@@ -323,15 +325,15 @@ fn undeclared_argument_never_becomes_an_optional_one() {
     };
     let preferred = r#"{"room": 1, "hue": 2}"#;
     check_call(&[preferred, r#"{"room": 1, "level": 2}"#], preferred);
-    let required = r#"{"room": 1}"#;
+    let preferred = r#"{"hue": 2}"#;
     check_call(
-        &[r#"{"hue": 2}"#, r#"{"level": 2, "room": 1}"#, required],
-        required,
+        &[preferred, r#"{"level": 2, "room": 1}"#, r#"{"room": 1}"#],
+        preferred,
     );
 }
 
 #[test]
-fn only_a_strict_tool_constrains_a_call() {
+fn no_tool_constrains_the_name_or_the_arguments_of_a_call() {
     let [lenient, strict] = [false, true].map(|is_strict| create_tool("turn_on", is_strict));
     let mixed_tools = [strict.clone(), create_tool("dim", false)];
     let valid_call = format_call("turn_on", r#"{"a": "oven"}"#);
@@ -347,19 +349,9 @@ fn only_a_strict_tool_constrains_a_call() {
             check_answer(&format, std::slice::from_ref(&lenient), &scripts, Ok(&call));
         }
         for format in [OutputFormat::Text, OutputFormat::ToolCalls] {
-            check_answer(
-                &format,
-                std::slice::from_ref(&strict),
-                &scripts,
-                Ok(&valid_call),
-            );
+            check_answer(&format, std::slice::from_ref(&strict), &scripts, Ok(&call));
         }
-        let expected = if name == "turn_on" {
-            &valid_call
-        } else {
-            &call
-        };
-        check_answer(&OutputFormat::Text, &mixed_tools, &scripts, Ok(expected));
+        check_answer(&OutputFormat::Text, &mixed_tools, &scripts, Ok(&call));
     }
 }
 
@@ -391,7 +383,9 @@ fn call_of_a_lenient_tool_gets_only_its_braces_corrected() {
 fn call_is_forced_only_if_it_is_required() {
     let tools = [create_tool("turn_on", true)];
     let call = format_call("turn_on", r#"{"a": "oven"}"#);
-    let mention = "<tool_call> is a tag: a, b.";
+    let scripts = ["<tool_call> is a tag: a, b.", &call];
+    check_answer(&OutputFormat::Text, &tools, &scripts, Err("a call's tag"));
+    let mention = "This <tool_call> is a tag: a, b.";
     check_answer(&OutputFormat::Text, &tools, &[mention, &call], Ok(mention));
     check_answer(&OutputFormat::Json, &tools, &["No.", &call, "{}"], Ok("{}"));
     check_answer(&OutputFormat::ToolCalls, &tools, &["No.", &call], Ok(&call));
@@ -484,6 +478,10 @@ impl TokenSampler for RandomModel {
         }
     }
 
+    fn get_prompt_bytes(&self) -> Vec<u8> {
+        RANDOM_WORDS.concat().into()
+    }
+
     fn sample_token(&mut self, candidates: Option<&[Token]>) -> Result<Token, EngineError> {
         Ok(match candidates {
             Some(tokens) => *tokens.choose(&mut self.0).unwrap(),
@@ -496,7 +494,7 @@ impl TokenSampler for RandomModel {
 fn random_model_never_reaches_a_dead_end() {
     let mut process = SchemaProcess::default();
     let mut valid_count = 0;
-    'seeds: for seed in 0..200 {
+    'seeds: for seed in 0..2000 {
         let mut model = RandomModel(StdRng::seed_from_u64(seed));
         let (schema, _) = create_random_pair(&mut model.0, 2);
         let format = OutputFormat::JsonSchema(schema.clone());
@@ -526,7 +524,7 @@ fn random_model_never_reaches_a_dead_end() {
 fn schema_that_expands_past_the_limit_is_only_validated() {
     let choice = json!({"anyOf": [{"required": ["a"]}, {"required": ["b"]}]});
     let schema = json!({"properties": {"x": {"allOf": vec![choice; 64]}, "y": {"const": "yes"}}});
-    let scripts = [r#"{"x": {}, "y": "no"}"#, r#"{"x": {}, "y": "yes"}"#];
+    let scripts = [r#"{"x": {}, "y": "maybe"}"#, r#"{"x": {}, "y": "yes"}"#];
     check_json(&schema, &scripts, Ok(scripts[1]));
 }
 
@@ -579,8 +577,8 @@ fn large_and_recursive_schemas_of_common_generators_guide_the_model() {
     for (schema, preferred, expected) in [
         (
             json!({"anyOf": references, "$defs": definitions}),
-            nest_value("1"),
-            nest_value("{}"),
+            nest_value(r#"{"x": {}, "y": 1}"#),
+            nest_value(r#"{"x": {}}"#),
         ),
         (
             json!({"enum": names}),

@@ -3,6 +3,9 @@
 use std::sync::Arc;
 
 use kvmesh_engine::{OutputFormat, Sampling, ToolSchema};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use serde_json::json;
 
 use super::generated_calibration::CalibrationSpec;
@@ -11,6 +14,7 @@ use super::{load_test_model, prefill_tokens};
 use crate::draft::Drafter;
 use crate::ffi::Weights;
 use crate::probe::hash_logits;
+use crate::sampler::Sampler;
 
 fn create_tool_sampling() -> Sampling {
     let create_tool = |name: &str| ToolSchema {
@@ -25,6 +29,7 @@ fn create_tool_sampling() -> Sampling {
             "additionalProperties": false,
         }),
         is_strict: true,
+        is_named: false,
     };
     Sampling {
         tools: ["set_lamp", "set_light", "set_lock", "set_fan"]
@@ -76,6 +81,17 @@ fn draft_follows_the_schema_and_the_prompt() {
     }
 }
 
+/// Returns the rest of a call after its first key. Drafts predict only the valid names and values.
+fn create_random_call(rng: &mut StdRng) -> String {
+    let mut choose_text = |texts: &[&'static str]| *texts.choose(rng).unwrap();
+    format!(
+        r#" "{}", "arguments": {{"mode": {}, "rooms": [{}]}}}}"#,
+        choose_text(&["set_lamp", "set_fan", "set_lantern"]),
+        choose_text(&[r#""dimmed""#, r#""bright""#, r#""brighter""#, "null", "5"]),
+        choose_text(&[r#""hall""#, r#""attic", "hall""#, r#""hallway""#, ""]),
+    )
+}
+
 #[test]
 fn drafted_answer_has_the_logits_and_state_of_single_tokens() {
     let spec = ModelSpec {
@@ -86,14 +102,11 @@ fn drafted_answer_has_the_logits_and_state_of_single_tokens() {
     let _calibration = CalibrationSpec::default().write_file(file.path());
     let (_, _, mut session) = load_test_model(file.path());
     let (mut token_count, mut drafted_count) = (0, 0);
-    let whitespace = session.weights().tokenize_text(" \n\r\t").unwrap();
+    let weights = Arc::new(Weights::load(file.path()).unwrap());
     let prefix = "<tool_call>{\"name\":";
     for seed in 0..20 {
         let sampling = Sampling {
             format: OutputFormat::ToolCalls,
-            temperature: 1.0,
-            seed,
-            logit_bias: whitespace.iter().map(|&token| (token, -100.0)).collect(),
             answer_prefix: prefix.into(),
             ..create_tool_sampling()
         };
@@ -102,14 +115,20 @@ fn drafted_answer_has_the_logits_and_state_of_single_tokens() {
         session.truncate(0).unwrap();
         session.set_sampling(&sampling).unwrap();
         prefill_tokens(&mut session, &prompt);
-        let (mut steps, mut previous_length) = (Vec::new(), 0);
-        while steps.len() < 60
-            && let Ok(Some(generated)) = session.generate_token()
-        {
+        let mut sampler = Sampler::new(weights.clone(), &sampling).unwrap();
+        let script = create_random_call(&mut StdRng::seed_from_u64(seed));
+        let (mut steps, mut answer, mut previous_length) = (Vec::new(), Vec::new(), 0);
+        for preferred_token in weights.tokenize_text(&script).unwrap() {
+            let mut logits = session.get_logits().unwrap().to_vec();
+            logits[preferred_token as usize] += 1000.0;
+            let generated = sampler.sample_token(&prompt, &logits).unwrap().unwrap();
             steps.push((generated.token, hash_logits(&mut session).unwrap()));
+            answer.extend(generated.text);
             let length = session.sequence().token_count();
             drafted_count += usize::from(std::mem::replace(&mut previous_length, length) == length);
+            session.append_generated_token(generated.token).unwrap();
         }
+        assert_eq!(String::from_utf8(answer).unwrap(), script.trim_start());
         let slices = session.export_slices().unwrap();
         token_count += steps.len();
 

@@ -22,11 +22,9 @@ use crate::session::LlamaSession;
 const ANSWER_TOKENS: usize = 40;
 
 fn list_samplings(seed: u64) -> [Sampling; 4] {
-    let schema = json!({
-        "type": "object",
-        "properties": {"room": {"enum": ["bathroomdoor", "bedroomlight", "kitchenlight"]}},
-        "required": ["room"],
-    });
+    // Constants and a named tool are choices, so a random model follows them for the whole answer.
+    let name = "light_of_the_room".repeat(ANSWER_TOKENS);
+    let schema = json!({"enum": (["bathroom", "bedroom", "kitchen"].map(|room| room.repeat(4)))});
     let sampled = Sampling {
         temperature: 1.0,
         repeat_penalty: Some(1.3),
@@ -40,11 +38,12 @@ fn list_samplings(seed: u64) -> [Sampling; 4] {
     let tool_call = Sampling {
         format: OutputFormat::ToolCalls,
         tools: vec![ToolSchema {
-            name: "light".into(),
+            name,
             parameters: schema,
             is_strict: true,
+            is_named: true,
         }],
-        answer_prefix: "<tool_call>".into(),
+        answer_prefix: r#"<tool_call>{"name": ""#.into(),
         ..sampled.clone()
     };
     [Sampling::default(), sampled, constrained, tool_call]

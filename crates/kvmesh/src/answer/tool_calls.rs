@@ -450,7 +450,7 @@ mod tests {
             r#"<tool_call>{"name":"function name","arguments":{}}</tool_call>"#,
             r#"<tool_call>{"name":"function name","arguments":{}}"#,
             " [1] a < b <tool",
-            "<tool_call>not JSON</tool_call> rest",
+            "Yes. <tool_call>not JSON</tool_call> rest",
             r#"<tool_call>{"name":"turn_on","arguments":{"#,
             r#"{"name":"turn_on","arguments":3}"#,
         ] {
@@ -459,8 +459,9 @@ mod tests {
     }
 
     #[test]
-    fn keys_beside_the_name_and_the_arguments_are_ignored() {
-        let call = r#"{"id": 7, "name": "turn_on", "arguments": {"x": 1}, "note": ""}"#;
+    fn id_and_type_beside_the_name_and_the_arguments_are_ignored() {
+        let call =
+            r#"{"id": "call_7", "name": "turn_on", "arguments": {"x": 1}, "type": "function"}"#;
         assert_parsed(call, "", &[json!({"x": 1})]);
         assert_parsed(
             &format!("<tool_call>{call}</tool_call>"),

@@ -57,7 +57,7 @@ fn waiting_requests_share_a_memory_limit() {
 
 #[test]
 #[ignore = "requires scripts/get-model.sh"]
-fn real_model_constrains_a_small_tool_after_a_large_one() {
+fn real_model_is_validated_against_a_small_tool_after_a_large_one() {
     let test_box = TestBox::start_with(TestBox::use_real_model);
     let thermostat = json!({"properties": {"room": {"const": "attic"}}, "required": ["room"]});
     // The first exceeds the limit by itself, and the second only together with the thermostat.
@@ -67,7 +67,7 @@ fn real_model_constrains_a_small_tool_after_a_large_one() {
             json!({
                 "messages": [
                     {"role": "user", "content": "Set the garage to 70."},
-                    {"role": "assistant", "content": r#"<tool_call>{"name": "heat", "arguments": {""#},
+                    {"role": "assistant", "content": r#"<tool_call>{"name": "heat", "arguments": {"room": "garage"}"#},
                 ],
                 "tools": [
                     {"function": {"name": "play", "parameters": {"examples": vec![0; value_count]}}},
@@ -76,9 +76,8 @@ fn real_model_constrains_a_small_tool_after_a_large_one() {
                 "parallel_tool_calls": false,
             }),
         );
-        let call = &response.parse_json()["choices"][0]["message"]["tool_calls"][0];
-        assert_eq!(
-            call["function"]["arguments"], r#"{"room":"attic"}"#,
+        assert!(
+            response.status == 400 && response.text.contains(r#"\"attic\" was expected"#),
             "{}",
             response.text
         );
