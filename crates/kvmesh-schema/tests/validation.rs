@@ -104,3 +104,31 @@ fn violation_names_the_path_the_rule_and_the_value() {
         assert!(violation.starts_with(expected_start), "{violation}");
     }
 }
+
+#[test]
+fn boolean_bound_disables_no_other_rule() {
+    let mut process = SchemaProcess::default();
+    let properties = json!({
+        "a": {"minimum": 0, "exclusiveMinimum": true, "maximum": 5, "exclusiveMaximum": false},
+        "b": {"const": 1},
+        "c": {"format": "uuid"},
+        "d": {"$id": "#/properties/d", "type": "integer"},
+    });
+    for draft in [
+        Value::Null,
+        json!("http://json-schema.org/draft-04/schema#"),
+        json!("http://json-schema.org/draft-07/schema#"),
+        json!("https://json-schema.org/draft/2019-09/schema"),
+    ] {
+        let schema = json!({"$schema": draft, "properties": properties});
+        process.load_validator(&schema.to_string()).unwrap();
+        let are_valid = [
+            r#"{"a": 5, "b": 1, "d": 3.0}"#,
+            r#"{"a": 0}"#,
+            r#"{"b": 3}"#,
+            r#"{"c": "1"}"#,
+        ]
+        .map(|json| process.find_violation(json).unwrap().is_none());
+        assert_eq!(are_valid, [true, false, false, false], "{draft}");
+    }
+}

@@ -1,7 +1,12 @@
 //! A server for client tests: its model answers with the last message, one byte per token, so a
 //! test chooses the output. The engine fails at a NUL character. Requests must not overlap.
 //!
+//! If that message is a [`Script`] as JSON, a scripted model answers under the real grammar.
+//!
 //! Usage: `echo_server DATA_DIRECTORY`. It prints its URL.
+
+#[path = "../../kvmesh-schema/tests/scripted_model/mod.rs"]
+mod scripted_model;
 
 use std::collections::VecDeque;
 use std::net::Ipv4Addr;
@@ -23,10 +28,20 @@ use kvmesh_engine::{
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{Node, NodeConfig, Policy};
 use kvmesh_platform::os::{OsConfig, create_platform};
+use kvmesh_schema::Grammar;
 use parking_lot::Mutex;
+use scripted_model::ScriptedModel;
 use tokio_util::sync::CancellationToken;
 
 type PendingBytes = Arc<Mutex<VecDeque<u8>>>;
+
+#[derive(serde::Deserialize)]
+struct Script {
+    prompt: String,
+    /// The model's answers, in the order of its preference.
+    scripts: Vec<String>,
+    token_bytes: usize,
+}
 
 struct EchoTokenizer {
     inner: Arc<dyn Tokenizer>,
@@ -56,6 +71,7 @@ impl Tokenizer for EchoTokenizer {
 struct EchoEngine {
     token_count: usize,
     pending_bytes: PendingBytes,
+    scripted_answer: Option<(ScriptedModel, Grammar)>,
 }
 
 #[async_trait]
@@ -102,19 +118,31 @@ impl Engine for EchoEngine {
         Err(EngineError::Internal("the echo model has no state".into()))
     }
 
-    async fn set_sampling(&mut self, _: &Sampling) -> Result<(), EngineError> {
+    async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {
+        self.scripted_answer = None;
+        if let Ok(script) =
+            serde_json::from_slice::<Script>(self.pending_bytes.lock().make_contiguous())
+        {
+            let model = ScriptedModel::new(&script.prompt, script.scripts, script.token_bytes);
+            let grammar = Grammar::new(&sampling.format, &sampling.tools, "")?;
+            self.scripted_answer = Some((model, grammar));
+        }
         Ok(())
     }
 
     async fn generate_token(&mut self) -> Result<Option<GeneratedToken>, EngineError> {
-        match self.pending_bytes.lock().pop_front() {
-            Some(0) => Err(EngineError::Internal("requested failure".into())),
-            byte => Ok(byte.map(|byte| GeneratedToken {
-                token: byte.into(),
-                text: vec![byte].into(),
-                control_text: None,
-            })),
-        }
+        let selection = match &mut self.scripted_answer {
+            Some((model, grammar)) => model.generate_token(grammar)?,
+            None => match self.pending_bytes.lock().pop_front() {
+                Some(0) => return Err(EngineError::Internal("requested failure".into())),
+                byte => byte.map(|byte| (byte.into(), vec![byte])),
+            },
+        };
+        Ok(selection.map(|(token, text)| GeneratedToken {
+            token,
+            text: text.into(),
+            control_text: None,
+        }))
     }
 }
 
@@ -138,6 +166,7 @@ fn create_model() -> Model {
         }),
         engine: Box::new(EchoEngine {
             token_count: 0,
+            scripted_answer: None,
             pending_bytes,
         }),
     }
