@@ -25,6 +25,8 @@ const MIN_FIRST_WAVE_SIZE: usize = 2;
 /// The groups of [`Waves`] that make up the first wave.
 const FIRST_GROUP_COUNT: usize = 2;
 const WAVE_GROWTH_FACTOR: usize = 4;
+/// If this share of the members had a new fingerprint before a box was ready, their waves are over.
+const COMMON_PERCENT: usize = 90;
 /// Covers the flooding of a report.
 const MIN_WAVE_TIME: Duration = Duration::from_secs(5);
 /// Limits what one false report can cost.
@@ -85,6 +87,10 @@ pub struct Waves {
     lacks_origin: bool,
     /// The members that list the fingerprint which the first wave has reported.
     switched_count: usize,
+    /// Those that the first wave has reported, if the rollout changes the fingerprint.
+    new_fingerprints: BTreeSet<Fingerprint>,
+    /// That of [`COMMON_PERCENT`] of the members.
+    common_fingerprint: Option<Fingerprint>,
 }
 
 impl Waves {
@@ -118,7 +124,7 @@ impl Waves {
             else {
                 continue;
             };
-            fingerprints.insert(fingerprint);
+            fingerprints.insert(*fingerprint);
             max_duration_s = max_duration_s.max(*duration_s);
             for anchor in (anchors.iter().take(MAX_ANCHOR_COUNT)).filter(|_| origins.contains(id)) {
                 let ranking = rank_verifiers(*anchor, ids.iter().copied());
@@ -145,13 +151,22 @@ impl Waves {
             true => FINGERPRINT_SPACING_PER_MEMBER,
             false => RESTART_SPACING_PER_MEMBER,
         };
-        let switched_members = (members.iter())
-            .filter(|(_, fingerprint)| changes_fingerprint && fingerprints.contains(fingerprint));
+        fingerprints.retain(|_| changes_fingerprint);
+        let mut member_counts = BTreeMap::<_, usize>::new();
+        for (_, fingerprint) in members {
+            *member_counts.entry(*fingerprint).or_default() += 1;
+        }
+        let common_fingerprint = (member_counts.iter())
+            .find(|(_, count)| *count * 100 >= COMMON_PERCENT * members.len());
         let min_wave_time = Duration::from_secs(rollout.min_wave_time_s.into());
         Self {
             lacks_origin: origin_count > 0
                 && !(ids[..origin_count].iter()).any(|id| outcomes.contains_key(id)),
-            switched_count: switched_members.count(),
+            switched_count: (fingerprints.iter())
+                .filter_map(|fingerprint| member_counts.get(fingerprint))
+                .sum(),
+            new_fingerprints: fingerprints,
+            common_fingerprint: common_fingerprint.map(|(fingerprint, _)| *fingerprint),
             spacing: spacing_per_member * ids.len() as u32,
             // A box first waits until it is idle.
             wave_time: (2 * Duration::from_secs(max_duration_s.into()))
@@ -256,6 +271,8 @@ pub struct WaveTimer {
     ready_time: Option<Instant>,
     /// As of `ready_time`. Later, each early switch would make the next box seem late.
     has_missed_turn: bool,
+    /// As of `ready_time`. A first wave that was off too reports only later that it is the new one.
+    common_fingerprint: Option<Fingerprint>,
     first_wave_end_time: Option<Instant>,
 }
 
@@ -267,6 +284,7 @@ impl WaveTimer {
             download_time: Duration::ZERO,
             ready_time: None,
             has_missed_turn: false,
+            common_fingerprint: None,
             first_wave_end_time: None,
         }
     }
@@ -287,7 +305,10 @@ impl WaveTimer {
     ) -> Duration {
         if has_files && self.ready_time.is_none() {
             (self.ready_time, self.has_missed_turn) = (Some(now), waves.has_turn_passed(id));
+            self.common_fingerprint = waves.common_fingerprint;
         }
+        self.has_missed_turn |= (self.common_fingerprint)
+            .is_some_and(|fingerprint| waves.new_fingerprints.contains(&fingerprint));
         // The first wave may be farther from the files' source, so it gets twice this box's time.
         let has_timed_out = self.ready_time.is_some_and(|time| {
             let download_time = self.download_time.max(time - self.start_time);
