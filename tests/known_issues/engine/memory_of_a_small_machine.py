@@ -1,4 +1,4 @@
-"""21 MB of published texts must fit what a busy box with 512 MB has left for a mesh's records."""
+"""The largest permitted library of published texts must fit what the memory budget reserves for it."""
 
 import json
 import os
@@ -6,11 +6,11 @@ import subprocess
 import sys
 from pathlib import Path
 
-# As in tests/test_small_machine.py.
-RESERVED_MB = 15
+# MESH_BYTES of memory_budget.rs.
+RESERVED_MB = 10
 REPOSITORY = Path(__file__).parents[3]
 
-command = [sys.executable, "-m", "bench", "measure", "mesh-memory", "--template-count=500", "--template-words=7000"]
+command = [sys.executable, "-m", "bench", "measure", "mesh-memory", "--template-count=148", "--template-words=7000"]
 command += ["--revision-count=1", f"--binary-directory={os.environ['KVMESH_BINARY_DIRECTORY']}"]
 result = subprocess.run(command, cwd=REPOSITORY, stdout=subprocess.PIPE, text=True)
 print(result.stdout)
