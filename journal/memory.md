@@ -1,5 +1,7 @@
 # Memory, and the default context
 
+[The memory budget](memory-budget.md) has since replaced the check at the start.
+
 **Problem.** Home Assistant's and Open WebUI's tool definitions can exceed 4,096 tokens. We wanted 8,192 as the default, if
 the peak RSS of a busy box stayed under 480 MB. The documented 364 MB covered only one prompt.
 

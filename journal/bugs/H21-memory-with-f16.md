@@ -1,6 +1,6 @@
 # H21: A 512 MB box can need more memory than it has
 
-**Partly fixed. Found by** a model, which calculated 548 MB for `f16` state with full buffers, before a large mesh's 63 MB of revisions. A first run, without records or a limit, peaked at 424 MB.
+**Fixed by [one budget](../memory-budget.md) and a limit of 6 MiB on published texts; this is the earlier history. Found by** a model, which calculated 548 MB for `f16` state with full buffers, before a large mesh's 63 MB of revisions. A first run, without records or a limit, peaked at 424 MB.
 
 **Reproduced** in two ways:
 
