@@ -9,3 +9,4 @@
 **Cost.** While one of three members is off, a change exits with 3 even if other boxes run. `quorum update` or a closure replaces the member.
 
 **Tests.** `set_of_three_confirms_only_with_all_members_and_two_replace_the_third`, and `set_of_three_survives_a_restored_card` in the model.
+The case needs an edit that two of three confirm, so its run is now invalid. `restored_card_in_a_set_of_three_hides_no_confirmed_edit` replaces it.

@@ -449,3 +449,30 @@ fn closure_replaces_the_dead_member_of_a_set_of_three() {
         assert_eq!(cluster.list_quorum_members(), [0, 1, 3]);
     });
 }
+
+/// Replaces `quorum/set_of_three_misses_edit`, whose edit must be confirmed while a member is off.
+#[test]
+fn restored_card_in_a_set_of_three_hides_no_confirmed_edit() {
+    for is_third_member_off in [true, false] {
+        run_simulation(async {
+            let mut cluster = start_cluster(3).await;
+            add_boxes(&mut cluster, 3).await;
+            let disk = cluster.network.get_disk(1);
+            let old_files = disk.copy_files("records/");
+            cluster.kill_boxes(&[2, 4, 5][usize::from(!is_third_member_off)..]);
+            let is_confirmed = cluster.publish_template(0, "new").await.is_ok();
+            assert!(is_confirmed || is_third_member_off);
+            cluster.kill_boxes(&[0, 1, 2, 3]);
+            disk.delete_files("records/");
+            for (path, content) in old_files {
+                disk.set_file(&path, content);
+            }
+            cluster.start_boxes(&[1, 2, 4, 5]).await;
+            for mesh in &cluster.meshes[1..3] {
+                let is_current = request_model(mesh, "house").await == Response::Current;
+                let claims_all_edits = is_current || can_read(mesh).await;
+                assert!(!(is_confirmed && claims_all_edits) || has_template_text(mesh, "new"));
+            }
+        });
+    }
+}
