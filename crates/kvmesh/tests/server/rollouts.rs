@@ -1134,7 +1134,7 @@ fn model_is_checked_with_every_template_and_not_only_the_longest() {
     let building = Building::start(1, |_, config| config.model.context_tokens = Some(1024));
     let (test_box, key_option) = (&building.boxes[0], &building.key_option);
     // The stand-in has a token for each word, and the new model one for each byte.
-    test_box.publish_text(&"a ".repeat(400), &[key_option, "--accept-members"]);
+    test_box.publish_text(&"a ".repeat(100), &[key_option, "--accept-members"]);
     let path = test_box.write_file("translated.txt", &"extraordinarily ".repeat(70));
     test_box.run_json_command(&["template", "publish", &path, "--yes", key_option]);
     let path = building.write_model("tiny.gguf", TinyModel::new(1));
