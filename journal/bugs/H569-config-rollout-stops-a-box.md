@@ -8,4 +8,4 @@
 
 **Cost.** Up to two more hashes of a model per switch, while the box answers. After more than 60 s without a gap they are repeated while requests wait.
 
-**Tests.** `box_that_could_not_start_again_keeps_answering`, and `random_histories_end_on_the_last_target_and_lose_nothing`.
+**Tests.** `box_that_could_not_start_again_keeps_answering`.

@@ -8,7 +8,7 @@ and if a request arrived between the poll and the drain, which a quorum read and
 The second fix waited for an instant without a request, but drained after 15 minutes, for up to 15 more.
 
 **Fix.** The box keeps accepting connections until an instant without one. While they overlap, it holds new ones for 1 s after a minute, then for 2 s after two more, and so on, at most every five minutes.
-So a prompt waits 1 s, or less than twice a hold that has failed. With one answer of 16 minutes and overlapping prompts of 3 s, the test allows 8 s; the drain cost 60 s.
+So a prompt waits 1 s, or less than twice a hold that has failed. With one answer of 16 minutes and overlapping prompts of 3 s, the test allows 8 s. The drain would have begun 60 s before that answer's end.
 
 No bound is possible for every load: one model fits the memory, so a box whose long answers always overlap must delay a prompt, cut an answer, or ignore a rollback.
 

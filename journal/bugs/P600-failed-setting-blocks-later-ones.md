@@ -8,4 +8,4 @@
 
 **Cost.** Up to eight checks in one attempt, and one failed check in each later config rollout.
 
-**Tests.** `random_histories_end_on_the_last_target_and_lose_nothing`.
+**Tests.** `setting_that_has_failed_on_a_box_does_not_block_a_later_one`.

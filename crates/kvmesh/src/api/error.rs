@@ -102,7 +102,7 @@ impl From<SubmitError> for ApiError {
         let message = error.to_string();
         match error {
             SubmitError::ContextExceeded { .. } => {
-                let remedy = "send less text or fewer tools, or raise model.context_tokens if the memory allows it";
+                let remedy = "send less text or fewer tools, or raise model.context_tokens if the memory and the model's own limit allow it";
                 Self::bad_request(format!("{message}; {remedy}")).with_code(CONTEXT_LENGTH_CODE)
             }
             SubmitError::QueueFull { .. } => {

@@ -289,13 +289,16 @@ fn roll_out_model(
         TemplateEntries::new(&session.register, NameHash::compute(&name)).is_empty(),
         "nothing was changed, because the template {name:?} would hide a model of that name; rename the file"
     );
-    if !skip_check {
-        check_model(&config, has_calibration)?;
-    }
+    // Boxes keep switching to the current model until the command has replaced it.
+    let progress = std::thread::scope(|scope| {
+        let check = (!skip_check).then(|| scope.spawn(|| check_model(&config, has_calibration)));
+        let progress = poll_progress(&session, RolloutKind::Model, options);
+        let check_result = check.map(|check| check.join().expect("the check does not panic"));
+        check_result.transpose().and(progress)
+    })?;
     eprintln!(
         "On a box that does not set model.name, clients must then name a template or {name:?} as their model."
     );
-    let progress = poll_progress(&session, RolloutKind::Model, options)?;
     let result = start_rollout(
         &session,
         (RolloutKind::Model, target),

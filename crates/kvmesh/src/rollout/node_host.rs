@@ -90,7 +90,10 @@ pub async fn wait_for_switch(
             biased;
             Some(hold) = OptionFuture::from(gap.as_mut()) => {
                 gap = None;
-                if let Some(switch) = due_switch && driver.begin_switch(switch).await {
+                // The request that has closed the last connection may have ended the idle time.
+                if let Some(switch) = driver.advance_rollouts().await
+                    && driver.begin_switch(switch).await
+                {
                     return (switch, hold);
                 }
             }

@@ -462,3 +462,32 @@ async fn pause_in_another_zone_stops_the_rollout_for_the_commands() {
     );
     assert_eq!(next.previous_target, Target::default());
 }
+
+#[tokio::test(start_paused = true)]
+async fn setting_that_has_failed_on_a_box_does_not_block_a_later_one() {
+    let mut history = create_history_with_paused_model().await;
+    let mut target = Target::default();
+    for (id, key, value) in [(2, SETTINGS[0].0, "4096"), (3, "model.state_format", "f16")] {
+        let previous_target = target.clone();
+        target.settings.insert(key.into(), value.into());
+        let rollout = Rollout::new(id, target.clone(), previous_target);
+        history.submit_rollout(RolloutKind::Config, rollout);
+        for _ in 0..SETTLING_STEP_COUNT {
+            history.run_step().await;
+        }
+    }
+    target.settings.remove(SETTINGS[0].0);
+    for test_box in &history.boxes {
+        assert_eq!(
+            test_box.get_running_targets().unwrap()[RolloutKind::Config],
+            target
+        );
+    }
+    assert_eq!(
+        history
+            .poll_progress(RolloutKind::Config)
+            .unwrap()
+            .done_count,
+        2
+    );
+}
