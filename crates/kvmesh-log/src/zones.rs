@@ -71,14 +71,57 @@ impl Zone {
             .collect()
     }
 
-    /// Lists the one of `members` that has each gateway's address, unless a box is listed there.
+    /// Lists the only one of `members` that has each gateway's address, unless a box is listed there.
     pub fn assign_members(&mut self, members: &[Arc<Member>]) {
-        for gateway in &mut self.gateways {
-            let is_at_address = |member: &&Arc<Member>| {
+        let mut claims = self.list_address_claims(members);
+        claims.retain(|&(address, _)| {
+            self.gateways
+                .contains(&GatewayListing { address, id: None })
+        });
+        self.assign_responders(&claims);
+    }
+
+    /// Returns the gateways' addresses that exactly one of `members` has in its record. A box with a
+    /// new key shares its address with its former key.
+    pub fn list_address_claims(&self, members: &[Arc<Member>]) -> Vec<(SocketAddr, NodeId)> {
+        let find_claim = |gateway: &GatewayListing| {
+            let mut claimants = members.iter().filter(|member| {
                 member.address == gateway.address && !self.excluded_ids.contains(&member.id)
+            });
+            let member = claimants.next().filter(|_| claimants.next().is_none())?;
+            Some((gateway.address, member.id))
+        };
+        self.gateways.iter().filter_map(find_claim).collect()
+    }
+
+    /// Lists each of `responders` at its address, unless it is excluded.
+    pub fn assign_responders(&mut self, responders: &[(SocketAddr, NodeId)]) {
+        for gateway in &mut self.gateways {
+            let is_at_address = |(address, id): &&(SocketAddr, NodeId)| {
+                *address == gateway.address && !self.excluded_ids.contains(id)
             };
-            let id = members.iter().find(is_at_address).map(|member| member.id);
-            gateway.id = gateway.id.or(id);
+            let id = responders.iter().rfind(is_at_address).map(|(_, id)| *id);
+            gateway.id = id.or(gateway.id);
+        }
+    }
+
+    /// Lists as many of `addresses` as fit beside one present gateway, preferably `working_id`. A box
+    /// that loses its address takes a new one, because it may be the box that has moved there.
+    pub fn add_successors(&mut self, addresses: &[SocketAddr], working_id: NodeId) {
+        let mut former_gateways = self.gateways.clone();
+        former_gateways
+            .sort_by_key(|gateway| (gateway.id != Some(working_id), gateway.id.is_none()));
+        let former_addresses =
+            Vec::from_iter(former_gateways.iter().map(|gateway| gateway.address));
+        let (first, others) = former_addresses.split_at(former_addresses.len().min(1));
+        self.set_addresses(&[first, addresses, others].concat());
+        self.gateways.truncate(MAX_GATEWAY_COUNT);
+        for id in former_gateways.iter().filter_map(|gateway| gateway.id) {
+            if !self.has_gateway(&id)
+                && let Some(gateway) = (self.gateways.iter_mut()).find(|other| other.id.is_none())
+            {
+                gateway.id = Some(id);
+            }
         }
     }
 
@@ -119,7 +162,7 @@ impl Zone {
         }
     }
 
-    pub(crate) fn validate(&self, id: ZoneId) -> Result<(), EntryError> {
+    pub fn validate(&self, id: ZoneId) -> Result<(), EntryError> {
         validate_zone_name(&self.name).map_err(EntryError::Invalid)?;
         if self.gateways.len() > MAX_GATEWAY_COUNT {
             return Err(EntryError::Invalid(format!(
@@ -252,6 +295,29 @@ pub fn iter_directory_entries(register: &Register) -> impl Iterator<Item = &Arc<
 /// Whether every confirmed change of the site has been confirmed in `zone` too.
 pub fn is_zone_linked(register: &Register, zone: ZoneId) -> bool {
     zone == ZoneId::FIRST || Zone::from_register(register, zone).is_some_and(|zone| zone.is_linked)
+}
+
+/// Whether `zone` is linked, or was before a removal. It then has a quorum, and may have revocations.
+pub fn has_been_linked(register: &Register, zone: ZoneId) -> bool {
+    let mut entries = register.list_entries(&Key::Zone(zone)).iter();
+    zone == ZoneId::FIRST
+        || entries.any(|entry| get_listing(entry).is_some_and(|zone| zone.is_linked))
+}
+
+/// Returns the last address of each box that has been a gateway of `zone`, those of its first
+/// invitation first.
+pub fn list_gateway_history(register: &Register, zone: ZoneId) -> Vec<SocketAddr> {
+    let mut entries = register.list_entries(&Key::Zone(zone)).to_vec();
+    entries.sort_by_key(|entry| entry.body().version);
+    let listings = entries.iter().filter_map(|entry| get_listing(entry));
+    let mut history = Vec::<GatewayListing>::new();
+    for gateway in listings.flat_map(|zone| &zone.gateways) {
+        match history.iter_mut().find(|other| other.id == gateway.id) {
+            Some(other) => other.address = gateway.address,
+            None => history.extend(gateway.id.map(|_| gateway.clone())),
+        }
+    }
+    history.iter().map(|gateway| gateway.address).collect()
 }
 
 /// Signs the successor of the entries of the zone `id`. `None` removes the zone. Every head counts,

@@ -79,7 +79,7 @@ impl Gateway {
     }
 
     pub fn is_foreign_peer(&self, peer: &NodeId) -> bool {
-        self.state.boundary.contains_peer(peer)
+        self.state.is_foreign_peer(peer)
     }
 
     /// Returns the first route to `zone` that works, and whose gateways are not in `excluded_ids`.

@@ -41,6 +41,10 @@ impl GatewayState {
             status_requests: Mutex::default(),
         })
     }
+
+    pub fn is_foreign_peer(&self, peer: &NodeId) -> bool {
+        self.boundary.contains_peer(peer)
+    }
 }
 
 #[derive(Clone)]

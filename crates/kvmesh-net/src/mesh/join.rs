@@ -22,6 +22,7 @@ use super::exchange::DOWNLOAD_POLL_INTERVAL;
 use super::join_schedule::JoinSchedule;
 use super::membership::OwnMembership;
 use super::replica::RecordReplica;
+use crate::gateway::GatewayState;
 use crate::log::Log;
 use crate::transport::{Identification, PathLoad};
 
@@ -53,6 +54,7 @@ pub(super) struct Joiner {
     pub log: Log,
     pub membership: Arc<OwnMembership>,
     pub comparer: Arc<Comparer>,
+    pub gateway: Arc<GatewayState>,
     pub join_addresses: Vec<SocketAddr>,
     /// Those at which this box has found itself.
     pub own_join_addresses: Mutex<BTreeSet<SocketAddr>>,

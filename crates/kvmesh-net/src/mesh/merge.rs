@@ -131,9 +131,11 @@ impl Joiner {
         {
             self.replica.transport.discard_suggested_address(&peer);
         }
+        // A box that has moved to another zone keeps its address, and ignores this zone's members.
         let is_excluded = || {
+            let is_foreign = self.gateway.is_foreign_peer(&peer);
             let state = self.replica.lock_state();
-            state.records.is_revoked(&peer) || state.excluded_peers.contains(&peer)
+            is_foreign || state.records.is_revoked(&peer) || state.excluded_peers.contains(&peer)
         };
         if peer == self.replica.local_id {
             self.own_join_addresses.lock().insert(address);

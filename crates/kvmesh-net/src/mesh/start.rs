@@ -111,6 +111,7 @@ impl Inner {
             log: log.clone(),
             membership: membership.clone(),
             comparer: comparer.clone(),
+            gateway: gateway.clone(),
             join_addresses: config.join_addresses,
             own_join_addresses: Mutex::default(),
             refusal_counts: Mutex::default(),

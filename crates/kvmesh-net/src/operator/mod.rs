@@ -1,6 +1,7 @@
 //! The steps of a change on the operator's computer: read, sign, confirm, and update the quorum
 //! set. The commands, the lab and the tests all take them here.
 
+mod gateways;
 mod protocol;
 mod receipts;
 mod reconfiguration;
@@ -24,6 +25,7 @@ use kvmesh_records::{KnownMembers, MeshView};
 use parking_lot::Mutex;
 
 use crate::log::QUORUM_TIMEOUT;
+pub use gateways::{find_working_route, move_gateways};
 pub use protocol::{
     ChangeError, ChangeTarget, ContextGroup, EncodedChange, Request, Response, Route,
 };

@@ -13,10 +13,11 @@ use kvmesh_log::zones::{Zone, is_zone_linked, iter_directory_entries, list_zones
 use kvmesh_log::{BlobRef, Change, Key, Register, ZoneId};
 
 use super::Operator;
+use super::gateways::find_working_route;
 use super::protocol::{ChangeError, ChangeTarget, Request, Response, Route};
 use super::receipts::{RemoteZone, verify_confirmation};
 use super::requests::{Snapshot, fetch_blob, fetch_snapshot, read_quorum, restore_change};
-use super::zones::{find_route, list_other_zones};
+use super::zones::list_other_zones;
 use crate::log::QUORUM_TIMEOUT;
 
 /// The zones that a command works on at once. Each takes one stream of a gateway's connection.
@@ -30,6 +31,9 @@ pub trait ZoneSession: Sized + Send + Sync {
 
     /// Returns the command's own box, or a gateway of the zone.
     fn get_target(&self) -> &impl ChangeTarget;
+
+    /// Returns `None` for the command's own box.
+    fn get_route(&self) -> Option<Route>;
 
     /// Reaches `zone` through the command's own box.
     fn open_zone(&self, zone: ZoneId) -> impl Future<Output = Result<Self, ChangeError>> + Send;
@@ -90,11 +94,15 @@ impl<T: ChangeTarget> ZoneSession for DirectSession<'_, T> {
         self
     }
 
+    fn get_route(&self) -> Option<Route> {
+        self.route
+    }
+
     async fn open_zone(&self, zone: ZoneId) -> Result<Self, ChangeError> {
         let remote_zone = RemoteZone::new(&fetch_snapshot(self.target).await?, zone);
         let route = match remote_zone.is_none() {
             true => None,
-            false => Some(find_route(self.target, zone, &[]).await?),
+            false => Some(find_working_route(self.target, zone, &[]).await?),
         };
         Ok(Self {
             route,
@@ -252,11 +260,8 @@ impl<S: ZoneSession> SiteConfirmation<'_, S> {
             }
             let (local_session, change, directory) = (self.local_session, &change, &self.directory);
             let confirm = |id: ZoneId| async move {
-                let session = local_session.open_zone(id).await?;
-                session.confirm_in_zone(change).await?;
-                let register = verify_confirmation(&session, change, directory)
-                    .await?
-                    .register;
+                let (session, register) =
+                    confirm_through_any_route(local_session, id, change, directory).await?;
                 let (operator, target) = (session.get_operator(), session.get_target());
                 let update = operator.plan_gateway_update(target).await?;
                 let directory = Vec::from_iter(iter_directory_entries(&register).cloned());
@@ -367,6 +372,41 @@ impl<S: ZoneSession> SiteConfirmation<'_, S> {
         verify_confirmation(session, &log, &self.directory).await?;
         zone.is_linked = true;
         (session.get_operator()).sign_zone_change(&snapshot.register, id, Some(zone))
+    }
+}
+
+/// Returns the session through which `zone` has confirmed `change`, and its entries. A gateway or a
+/// relay can fail meanwhile, so that is repeated as long as the best route is a new one.
+async fn confirm_through_any_route<S: ZoneSession>(
+    local_session: &S,
+    zone: ZoneId,
+    change: &Change,
+    directory: &Register,
+) -> Result<(S, Register), ChangeError> {
+    let mut session = local_session.open_zone(zone).await?;
+    let mut failed_routes = Vec::new();
+    loop {
+        let confirm = async {
+            session.confirm_in_zone(change).await?;
+            verify_confirmation(&session, change, directory).await
+        };
+        let error = match confirm.await {
+            Ok(snapshot) => return Ok((session, snapshot.register)),
+            Err(error) => error,
+        };
+        failed_routes.extend(session.get_route());
+        // Only a transport error can be the relay's, and each attempt can take a minute.
+        let is_new = |route: Route| {
+            failed_routes.iter().all(|failed| {
+                failed.gateway_id != route.gateway_id
+                    || (failed.relay_id != route.relay_id
+                        && matches!(error, ChangeError::Failed(_)))
+            })
+        };
+        session = match local_session.open_zone(zone).await {
+            Ok(next) if next.get_route().is_some_and(is_new) => next,
+            _ => return Err(error),
+        };
     }
 }
 

@@ -77,7 +77,8 @@ pub fn list_other_zones(register: &Register, local_zone: ZoneId) -> Vec<(ZoneId,
 
 impl Operator {
     /// Signs the entries that add the zone `name`, restore it, or confirm it again. The first
-    /// zone of a site gets the box of `snapshot` and its join addresses as gateways.
+    /// zone of a site gets the box of `snapshot` and its join addresses as gateways. A zone with
+    /// a listed box ignores `addresses`, which need [`super::move_gateways`].
     pub fn sign_new_zone(
         &self,
         snapshot: &Snapshot,
@@ -106,7 +107,7 @@ impl Operator {
                 "the site has {MAX_ZONE_COUNT} zones, which is the limit"
             )));
         }
-        if !addresses.is_empty() {
+        if !addresses.is_empty() && zone.iter_gateway_ids().next().is_none() {
             zone.set_addresses(addresses);
         }
         let mut change = self.sign_zone_change(register, id, Some(zone))?;
@@ -166,12 +167,14 @@ impl Operator {
             return Ok(None);
         };
         let (view, mut zone) = (&snapshot.members_view, previous.clone());
-        for (address, id) in identify_gateways(target).await? {
-            let gateway = (zone.gateways.iter_mut()).find(|gateway| gateway.address == address);
-            if let Some(gateway) = gateway.filter(|_| !previous.excluded_ids.contains(&id)) {
-                gateway.id = Some(id);
-            }
-        }
+        // Only its invitation, which this entry drops, has admitted a gateway that is off.
+        let mut admitted_members = view.get_members().to_vec();
+        admitted_members.retain(|member| {
+            zone.invitations.contains(&member.invitation)
+                && view.is_invitation_closed(&member.invitation)
+        });
+        zone.assign_responders(&zone.list_address_claims(&admitted_members));
+        zone.assign_responders(&identify_gateways(target).await?);
         let revoked_ids = view.get_revoked_boxes();
         for id in previous
             .iter_gateway_ids()

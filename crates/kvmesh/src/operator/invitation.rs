@@ -140,17 +140,23 @@ fn create_invitation(path: &Path, options: &InviteOptions, output: Output) -> an
             "warning: {DEFAULT_HTTP_PORT} is the default HTTP port; without a port, a join address uses the mesh's"
         );
     }
-    let zone = match &options.zone.zone_name {
+    let (zone, needs_registration) = match &options.zone.zone_name {
         Some(name) if ZoneId::from_name(name) != ZoneId::FIRST => {
-            Site::fetch(client_options)?.find_zone(name)?.0
+            (Site::fetch(client_options)?.find_zone(name)?.0, true)
         }
-        _ => ZoneId::FIRST,
+        // A command through a box of the first zone lists that zone's new gateways itself.
+        Some(_) => {
+            let site = Site::fetch(client_options);
+            let is_foreign = site.is_ok_and(|site| site.snapshot.zone != ZoneId::FIRST);
+            (ZoneId::FIRST, is_foreign)
+        }
+        None => (ZoneId::FIRST, false),
     };
     let mut file = InvitationFile {
         invitation: operator.create_zone_invitation(rand::random(), zone),
         join_addresses: options.join_address.clone(),
     };
-    if zone != ZoneId::FIRST {
+    if needs_registration {
         let session = OperatorSession::open(&options.change_options, true)?;
         file.join_addresses =
             register_invitation(&session, &file.invitation, &file.join_addresses)?;

@@ -10,7 +10,8 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use kvmesh_core::identity::{KeyPair, PublicKey};
-use kvmesh_log::ZoneId;
+use kvmesh_log::zones::has_been_linked;
+use kvmesh_log::{Register, ZoneId};
 use kvmesh_net::mesh::{KnownMembers, MeshView, SignedChange};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -181,11 +182,16 @@ impl Journal {
     }
 
     /// Returns `None` if another computer may have the key, and it has not been used with a mesh here.
-    pub fn load_known_members(&self, view: &MeshView) -> anyhow::Result<Option<KnownMembers>> {
+    pub fn load_known_members(
+        &self,
+        view: &MeshView,
+        register: &Register,
+    ) -> anyhow::Result<Option<KnownMembers>> {
         if self.zone != ZoneId::FIRST {
-            // Until a command has seen its boxes, a zone has only those of its first invitations.
+            // Until a command has linked it, a zone has only the boxes of its first invitations.
+            let is_new = !has_been_linked(register, self.zone) && self.has_invited_all(view);
             let members = self.load_file(MEMBERS_EXTENSION)?;
-            return Ok(members.or_else(|| self.has_invited_all(view).then(KnownMembers::default)));
+            return Ok(members.or_else(|| is_new.then(KnownMembers::default)));
         }
         let path = self.key_path.with_added_extension(SINGLE_COPY_EXTENSION);
         let is_single_copy = path.try_exists()? && self.has_installed_mesh(view)?;

@@ -8,7 +8,7 @@ use kvmesh_core::identity::PublicKey;
 use kvmesh_log::zones::{
     DeferredRevocation, Zone, list_deferred_revocations, sign_deferred_revocation,
 };
-use kvmesh_log::{Entry, Key, Register, Value, ZoneId};
+use kvmesh_log::{Change, Entry, Key, Register, Value, ZoneId};
 use kvmesh_net::mesh::{Member, MeshView};
 use kvmesh_net::operator::ChangeError;
 use serde_json::json;
@@ -93,6 +93,8 @@ pub fn list_members(options: &MembersOptions, output: Output) -> anyhow::Result<
             record_members(
                 &key_options.open_journal()?.select_zone(snapshot.zone),
                 view,
+                &snapshot.register,
+                snapshot.zone,
             );
         }
         let mut members = view.get_members().to_vec();
@@ -214,7 +216,12 @@ fn open_revocation_session(options: &RevokeOptions) -> anyhow::Result<OperatorSe
                 Some(id) => id,
                 None => find_known_box(options, zone, &error)?,
             };
-            defer_revocation(options, zone, id)?;
+            change_options.confirmation.require_answer(&format!(
+                "The zone of the box {id:?} is unreachable, or reachable only through that box. \
+                 Disconnect it from the other zones now, and revoke it permanently once they reach its zone?"
+            ))?;
+            let session = OperatorSession::open(change_options, false)?;
+            session.submit_addition(sign_deferral(&session, options, zone, id)?)?;
             Err(ChangeError::Unconfirmed(format!(
                 "the other zones no longer admit the box, but its own has not revoked it: {error:#}. \
                  It does once another gateway responds. Repeat `{}` then, or now with the --url of a box in that zone",
@@ -245,13 +252,13 @@ fn find_known_box(
     }
 }
 
-/// Saves the revocation of the box `id` in the other zones, whose gateways pass it on to `zone`.
-fn defer_revocation(options: &RevokeOptions, zone: ZoneId, id: PublicKey) -> anyhow::Result<()> {
-    options.change_options.confirmation.require_answer(&format!(
-        "The zone of the box {id:?} is unreachable, or reachable only through that box. \
-         Disconnect it from the other zones now, and revoke it permanently once they reach its zone?"
-    ))?;
-    let session = OperatorSession::open(&options.change_options, false)?;
+/// Signs the site-wide entries that carry the revocation of the box `id` through any gateway of `zone`.
+fn sign_deferral(
+    session: &OperatorSession,
+    options: &RevokeOptions,
+    zone: ZoneId,
+    id: PublicKey,
+) -> anyhow::Result<Change> {
     let (operator, register) = (&session.operator, &session.register);
     // On boxes of 0.8.0, a removal ends only the lists that it supersedes.
     let mut zone_register = session.load_zone_replica(zone)?;
@@ -262,9 +269,9 @@ fn defer_revocation(options: &RevokeOptions, zone: ZoneId, id: PublicKey) -> any
         }),
     );
     let list = match zone_register.get_effective(&Key::KeptNames(id)) {
-        _ if options.remove_names => sign_removal(&session, &zone_register, id)?,
+        _ if options.remove_names => sign_removal(session, &zone_register, id)?,
         Some(list) => list.clone(),
-        None => sign_list(&session, &zone_register, id, Value::AllEntries)?,
+        None => sign_list(session, &zone_register, id, Value::AllEntries)?,
     };
     let revocation = DeferredRevocation {
         record: operator.sign_revocation(id)?.encoded,
@@ -273,7 +280,13 @@ fn defer_revocation(options: &RevokeOptions, zone: ZoneId, id: PublicKey) -> any
     let mut change = operator.sign_exclusion(register, zone, &[id])?;
     let entry = sign_deferred_revocation(operator.key_pair(), zone, id, revocation)?;
     change.entries.push(entry);
-    session.submit_addition(change)
+    Ok(change)
+}
+
+/// For a revocation that may have stayed on one gateway of `zone`, whose radio or card has failed.
+fn defer_revocation(options: &RevokeOptions, zone: ZoneId, id: PublicKey) -> anyhow::Result<()> {
+    let session = OperatorSession::open(&options.change_options, false)?;
+    session.confirm_change(sign_deferral(&session, options, zone, id)?, None)
 }
 
 pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> {
@@ -319,9 +332,15 @@ pub fn revoke_box(options: RevokeOptions, output: Output) -> anyhow::Result<()> 
         .confirmation
         .require_answer(&question)?;
     record_invitations(&session.journal, view);
-    names
-        .submit_change(&session, change)
-        .with_context(|| format!("repeat `{}`", options.format_command(id)))?;
+    let result = names.submit_change(&session, change);
+    if let Err(error) = &result
+        && session.client.route.is_some()
+        && !matches!(error.downcast_ref(), Some(ChangeError::Refused(_)))
+        && let Err(error) = defer_revocation(&options, session.zone, id)
+    {
+        eprintln!("warning: the zone's other gateways may not get the revocation: {error:#}");
+    }
+    result.with_context(|| format!("repeat `{}`", options.format_command(id)))?;
     if let Some(member) = member
         .as_ref()
         .filter(|member| !view.is_invitation_closed(&member.invitation))

@@ -15,6 +15,7 @@ use kvmesh_log::legacy::import_closures;
 use kvmesh_log::quorum::ActiveSets;
 use kvmesh_log::roster::list_closures;
 use kvmesh_log::templates::EditBase;
+use kvmesh_log::zones::has_been_linked;
 use kvmesh_log::{BlobRef, Change, Entry, Key, Register, SetPhase, Value, ZoneId};
 use kvmesh_net::log::QUORUM_TIMEOUT;
 use kvmesh_net::mesh::{
@@ -113,6 +114,33 @@ impl OperatorSession {
         zone: Option<ZoneId>,
         excluded_ids: &[PublicKey],
     ) -> anyhow::Result<Self> {
+        let (mut excluded_ids, mut first_error) = (excluded_ids.to_vec(), None);
+        loop {
+            let mut session = match Self::connect(options, zone, &excluded_ids) {
+                Ok(session) => session,
+                Err(error) => return Err(first_error.unwrap_or(error)),
+            };
+            // A gateway with a blank or old card, or a revoked one, must not block the others.
+            match (session.check_box(reads_quorum), session.client.route) {
+                (Ok(read_result), _) => {
+                    read_result?;
+                    session.warn_of_old_releases();
+                    return Ok(session);
+                }
+                (Err(error), None) => return Err(error),
+                (Err(error), Some(route)) => {
+                    excluded_ids.push(route.gateway_id);
+                    first_error.get_or_insert(error);
+                }
+            }
+        }
+    }
+
+    fn connect(
+        options: &ChangeOptions,
+        zone: Option<ZoneId>,
+        excluded_ids: &[PublicKey],
+    ) -> anyhow::Result<Self> {
         let viewer_options = &options.viewer_options;
         let operator = viewer_options.key_options.load_operator()?;
         let journal = viewer_options.key_options.open_journal()?;
@@ -132,7 +160,7 @@ impl OperatorSession {
             check_operator(snapshot.members_view.operator, &operator)?;
         }
         let journal = journal.select_zone(zone);
-        let mut session = Self {
+        Ok(Self {
             replica: Replica {
                 directory: journal.get_replica_directory()?,
                 operator: operator.public_key(),
@@ -149,25 +177,27 @@ impl OperatorSession {
             old_closures: Change::default(),
             options: options.clone(),
             is_silent: false,
-        };
+        })
+    }
+
+    /// Fails if the box is unfit for a change. The inner result is that of the quorum read.
+    fn check_box(&mut self, reads_quorum: bool) -> anyhow::Result<Result<(), ChangeError>> {
         let read_quorum = |session: &Self| match reads_quorum {
             true => session.read_quorum(&[]),
             false => Ok(()),
         };
-        let mut read_result = read_quorum(&session);
-        let snapshot = fetch_snapshot(&session.client)?;
-        let known_sets = session.list_missing_changes(&snapshot, is_set_key)?;
-        session.adopt_snapshot(snapshot)?;
-        session.check_members()?;
+        let mut read_result = read_quorum(self);
+        let snapshot = fetch_snapshot(&self.client)?;
+        let known_sets = self.list_missing_changes(&snapshot, is_set_key)?;
+        self.adopt_snapshot(snapshot)?;
+        self.check_members()?;
         // A box with an old or blank card would otherwise confirm on a quorum that was replaced.
         if !known_sets.is_empty() {
-            session.restore_changes(&known_sets)?;
-            read_result = read_quorum(&session);
-            session.adopt_snapshot(fetch_snapshot(&session.client)?)?;
+            self.restore_changes(&known_sets)?;
+            read_result = read_quorum(self);
+            self.adopt_snapshot(fetch_snapshot(&self.client)?)?;
         }
-        read_result?;
-        session.warn_of_old_releases();
-        Ok(session)
+        Ok(read_result)
     }
 
     /// Replaces [`Self::members_view`] and [`Self::register`].
@@ -200,9 +230,9 @@ impl OperatorSession {
         if self.options.accept_members {
             return Ok(());
         }
-        let known_members = journal.load_known_members(view)?;
+        let known_members = journal.load_known_members(view, &self.register)?;
         ensure!(
-            known_members.is_some() || !is_possibly_blank(view),
+            known_members.is_some() || !is_possibly_blank(view, &self.register, self.zone),
             "the box lists only {} of the building's boxes, and this computer has seen no member list, so the box may have a new or old card; {LOST_MEMBERS_ADVICE}",
             view.get_members().len()
         );
@@ -212,7 +242,7 @@ impl OperatorSession {
         let known_members = known_members.unwrap_or_default();
         known_members.check_quorum(view).map_err(add_advice)?;
         self.operator.known_members = known_members.into();
-        record_members(journal, view);
+        record_members(journal, view, &self.register, self.zone);
         Ok(())
     }
 
@@ -555,16 +585,25 @@ fn is_set_key(key: &Key) -> bool {
     matches!(key, Key::Quorum(_))
 }
 
-/// A box with a new or old disk looks like the first box of a new mesh.
-fn is_possibly_blank(members_view: &MeshView) -> bool {
+/// A box with a new or old disk looks like the first box of a new mesh. Any number of new gateways
+/// look like a new zone, but a link has named a quorum set.
+fn is_possibly_blank(members_view: &MeshView, register: &Register, zone: ZoneId) -> bool {
     members_view.get_members().len() < REPLICA_COUNT
+        || (zone != ZoneId::FIRST
+            && has_been_linked(register, zone)
+            && register.list_heads(&Key::Quorum(zone)).is_empty())
 }
 
 /// Adds the boxes of `members_view` to those that a box must list before it confirms a change.
-pub fn record_members(journal: &Journal, members_view: &MeshView) {
-    let is_incomplete = match journal.load_known_members(members_view) {
+pub fn record_members(
+    journal: &Journal,
+    members_view: &MeshView,
+    register: &Register,
+    zone: ZoneId,
+) {
+    let is_incomplete = match journal.load_known_members(members_view, register) {
         Ok(Some(known_members)) => known_members.check_quorum(members_view).is_err(),
-        _ => is_possibly_blank(members_view),
+        _ => is_possibly_blank(members_view, register, zone),
     };
     if is_incomplete {
         return;

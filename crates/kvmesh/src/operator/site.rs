@@ -6,7 +6,7 @@ use futures::executor::block_on;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::zones::{Zone, list_zones};
 use kvmesh_log::{NameHash, ZoneId};
-use kvmesh_net::operator::{MAX_CONCURRENT_ZONE_COUNT, Snapshot, find_route};
+use kvmesh_net::operator::{MAX_CONCURRENT_ZONE_COUNT, Snapshot, find_working_route};
 
 use super::requests::fetch_snapshot;
 use crate::client::{Client, ClientOptions};
@@ -169,7 +169,7 @@ pub fn connect_to_zone(
     if zone != snapshot.zone {
         let name = Zone::from_register(&snapshot.register, zone).map(|zone| zone.name);
         let name = name.context("the zone is removed, or the box has yet to learn of it")?;
-        let route = block_on(find_route(&client, zone, excluded_ids));
+        let route = block_on(find_working_route(&client, zone, excluded_ids));
         client.route = Some(route.with_context(|| format!("cannot reach the zone {name:?}"))?);
     }
     Ok(client)

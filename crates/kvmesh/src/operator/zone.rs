@@ -2,13 +2,15 @@
 
 use std::net::SocketAddr;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use clap::Subcommand;
 use futures::executor::block_on;
-use kvmesh_log::ZoneId;
-use kvmesh_log::zones::{SiteInventory, Zone, validate_zone_name};
+use kvmesh_log::zones::{
+    MAX_GATEWAY_COUNT, SiteInventory, Zone, list_gateway_history, validate_zone_name,
+};
+use kvmesh_log::{Register, ZoneId};
 use kvmesh_net::mesh::Invitation;
-use kvmesh_net::operator::{Snapshot, find_route, identify_gateways};
+use kvmesh_net::operator::{Snapshot, identify_gateways};
 use serde_json::json;
 
 use super::requests::fetch_snapshot;
@@ -87,7 +89,10 @@ fn create_zone(
     };
     register.extend(change.entries.iter().cloned());
     session.submit_addition(change)?;
-    let zone = Zone::from_register(&register, id).unwrap_or_default();
+    let mut zone = Zone::from_register(&register, id).unwrap_or_default();
+    if !addresses.is_empty() && zone.list_addresses() != addresses {
+        zone = session.move_gateways(id, addresses)?;
+    }
     let address_option = match zone.gateways[..] {
         [] => {
             " --join-address ADDRESS --join-address ADDRESS, with the addresses of two of its boxes that have a cable"
@@ -110,15 +115,15 @@ fn create_zone(
     )
 }
 
-/// Lets the site reach the first gateways that `invitation` enrols, or those that replace dead ones.
-/// Returns the join addresses, which default to those of the gateways.
+/// Makes the other zones admit each box of `invitation` that responds at a gateway's address, because
+/// any invitation may enrol a replacement. Returns the join addresses.
 pub fn register_invitation(
     session: &OperatorSession,
     invitation: &Invitation,
     join_addresses: &[SocketAddr],
 ) -> anyhow::Result<Vec<SocketAddr>> {
     let (id, register) = (invitation.zone, &session.register);
-    let mut zone = Zone::from_register(register, id).unwrap_or_default();
+    let mut zone = Zone::from_register(register, id).context("the zone was removed")?;
     if zone.gateways.is_empty() {
         ensure!(
             !join_addresses.is_empty(),
@@ -126,24 +131,34 @@ pub fn register_invitation(
             zone.name
         );
         zone.set_addresses(join_addresses);
-    } else if id == session.zone || block_on(find_route(&session.client, id, &[])).is_ok() {
-        return Ok(select_join_addresses(&zone, join_addresses));
     }
     zone.add_invitation(invitation.id());
-    let join_addresses = select_join_addresses(&zone, join_addresses);
-    session.submit_addition(
-        session
-            .operator
-            .sign_zone_change(register, id, Some(zone))?,
-    )?;
+    let join_addresses = select_join_addresses(&zone, register, id, join_addresses);
+    let change = (session.operator).sign_zone_change(register, id, Some(zone))?;
+    session.submit_addition(change)?;
     Ok(join_addresses)
 }
 
-fn select_join_addresses(zone: &Zone, join_addresses: &[SocketAddr]) -> Vec<SocketAddr> {
-    match join_addresses {
-        [] => zone.list_addresses(),
-        _ => join_addresses.to_vec(),
+/// The zone's boxes contact only the join addresses of their own invitation. So the replacement of a
+/// moved gateway, whose join address would be its own, also gets those of the former gateways.
+fn select_join_addresses(
+    zone: &Zone,
+    register: &Register,
+    id: ZoneId,
+    given_addresses: &[SocketAddr],
+) -> Vec<SocketAddr> {
+    let (mut addresses, gateway_addresses) = (given_addresses.to_vec(), zone.list_addresses());
+    if addresses.is_empty() {
+        addresses.clone_from(&gateway_addresses);
     }
+    if (addresses.iter()).all(|address| gateway_addresses.contains(address)) {
+        for address in list_gateway_history(register, id) {
+            if !addresses.contains(&address) && addresses.len() < 2 * MAX_GATEWAY_COUNT {
+                addresses.push(address);
+            }
+        }
+    }
+    addresses
 }
 
 fn list_zones(options: &ViewerOptions, output: Output) -> anyhow::Result<()> {
@@ -220,31 +235,14 @@ fn update_zone(
         site.has_several_zones(),
         "a site with one zone has no gateways; see `kvmesh zone create --help`"
     );
-    let zone_option = ZoneOption {
-        zone_name: Some(name.to_owned()),
-    };
-    let result = site.fetch_zones(&zone_option)?.remove(0);
-    let members = (result.snapshot.ok()).map(|snapshot| snapshot.members_view.get_members());
-    let session = OperatorSession::open(options, true)?;
-    let mut zone = Zone::from_register(&session.register, result.id).unwrap_or_default();
-    zone.set_addresses(addresses);
-    // The other zones admit a box of a closed invitation only by its ID.
-    zone.assign_members(&members.unwrap_or_default());
-    ensure!(
-        !zone.is_linked || zone.iter_gateway_ids().next().is_some() || !zone.invitations.is_empty(),
-        "nothing was changed: no known box of the zone {name:?} has one of the addresses {addresses:?}; \
-         compare them with `kvmesh members`. If the zone is unreachable, pass the --url of one of its boxes, \
-         or enrol its new gateways with `kvmesh invite --zone {name}` before this command"
-    );
+    let id = site.find_zone(name)?.0;
+    let zone = OperatorSession::open(options, true)?.move_gateways(id, addresses)?;
     let text = format!(
         "The zone {:?} has the gateways {:?}.",
         zone.name,
         zone.list_addresses()
     );
-    let result_json = json!({"name": zone.name, "gateways": zone.gateways});
-    let change = (session.operator).sign_zone_change(&session.register, result.id, Some(zone))?;
-    session.submit_change(change, None)?;
-    output.print_result(result_json, &text)
+    output.print_result(json!({"name": zone.name, "gateways": zone.gateways}), &text)
 }
 
 fn remove_zone(name: &str, options: &ChangeOptions, output: Output) -> anyhow::Result<()> {

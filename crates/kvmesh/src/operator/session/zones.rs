@@ -1,5 +1,6 @@
 //! Confirms a command's change in the other zones of the site.
 
+use std::net::SocketAddr;
 use std::sync::atomic::Ordering;
 
 use futures::executor::block_on;
@@ -8,8 +9,8 @@ use kvmesh_log::templates::EditBase;
 use kvmesh_log::zones::Zone;
 use kvmesh_log::{Change, Key, Register, ZoneId};
 use kvmesh_net::operator::{
-    ChangeError, ChangeTarget, ContextGroup, Operator, RemoteZone, SiteReport, ZoneFailure,
-    ZoneSession, confirm_in_site, fetch_context_sizes, list_other_zones, read_site,
+    ChangeError, ChangeTarget, ContextGroup, Operator, RemoteZone, Route, SiteReport, ZoneFailure,
+    ZoneSession, confirm_in_site, fetch_context_sizes, list_other_zones, move_gateways, read_site,
     verify_confirmation,
 };
 
@@ -108,6 +109,14 @@ impl OperatorSession {
         Ok(())
     }
 
+    /// See [`move_gateways`].
+    pub fn move_gateways(&self, id: ZoneId, addresses: &[SocketAddr]) -> anyhow::Result<Zone> {
+        match run_blocking(move_gateways(self, id, addresses)) {
+            Err(ChangeError::Refused(cause)) => Err(self.options.create_refusal(cause).into()),
+            result => Ok(result?),
+        }
+    }
+
     /// Gives the box the confirmed changes that its zone may lack, because that is new or removed.
     pub(super) fn read_site(&mut self) -> anyhow::Result<()> {
         let had_submitted = self.options.has_submitted.load(Ordering::Relaxed);
@@ -132,6 +141,10 @@ impl ZoneSession for OperatorSession {
 
     fn get_target(&self) -> &impl ChangeTarget {
         &self.client
+    }
+
+    fn get_route(&self) -> Option<Route> {
+        self.client.route
     }
 
     async fn open_zone(&self, zone: ZoneId) -> Result<Self, ChangeError> {
@@ -166,7 +179,10 @@ fn run_blocking<T>(future: impl Future<Output = T>) -> T {
 }
 
 fn convert_error(error: anyhow::Error) -> ChangeError {
-    ChangeError::Failed(format!("{error:#}"))
+    match error.downcast_ref() {
+        Some(error @ ChangeError::Unconfirmed(_)) => error.clone(),
+        _ => ChangeError::Failed(format!("{error:#}")),
+    }
 }
 
 fn warn_of_failures(failures: &[ZoneFailure]) {
