@@ -137,7 +137,7 @@ impl Gateway {
         &self,
         inventory: &mut SiteInventory,
     ) -> Option<EncodedChange> {
-        let log = self.mesh.log();
+        let (log, may_send_texts) = (self.mesh.log(), self.may_send_texts(false).await);
         let mut items = log.read(|register| {
             let has_entry = |id: &_| inventory.ids.contains(id);
             register.list_missing_entries(has_entry, |blob| inventory.missing_blobs.contains(blob))
@@ -151,7 +151,7 @@ impl Gateway {
             if size_bytes >= BATCH_BYTES {
                 break;
             }
-            if let Some(blob) = blob.filter(|blob| !added_blobs.contains(blob))
+            if let Some(blob) = blob.filter(|blob| may_send_texts && !added_blobs.contains(blob))
                 && let Ok(Some(bytes)) = log.read_blob_for_sync(&blob).await
             {
                 size_bytes += bytes.len();
@@ -200,6 +200,9 @@ impl Gateway {
         let log = self.mesh.log();
         let change = (change.verify(&log.operator_key())).map_err(ChangeError::create_refusal)?;
         let change = change.select_site_wide_part();
+        if !change.blobs.is_empty() {
+            self.withhold_texts();
+        }
         (log.append(&change.entries, &change.blobs).await).map_err(ChangeError::create_failure)
     }
 }

@@ -5,9 +5,11 @@ mod exchange;
 mod forwarding;
 mod messages;
 mod peers;
+mod revocations;
 mod server;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use kvmesh_core::identity::KeyPair;
@@ -15,7 +17,7 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_log::zones::{Zone, list_deferred_revocations, list_zones};
 use kvmesh_log::{Entry, Key, Value, ZoneId};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::mesh::Mesh;
 use crate::operator::{ChangeTarget, Request};
@@ -31,6 +33,8 @@ pub(crate) struct GatewayState {
     /// Signs receipts.
     key_pair: KeyPair,
     status_requests: Mutex<Option<mpsc::Sender<StatusRequest>>>,
+    has_foreign_texts: AtomicBool,
+    foreign_text_arrival: Notify,
 }
 
 impl GatewayState {
@@ -39,6 +43,8 @@ impl GatewayState {
             boundary,
             key_pair,
             status_requests: Mutex::default(),
+            has_foreign_texts: AtomicBool::new(false),
+            foreign_text_arrival: Notify::new(),
         })
     }
 
@@ -56,6 +62,8 @@ pub struct Gateway {
 impl Gateway {
     /// Every box serves requests, because a new gateway learns only from them that it is one.
     pub(crate) fn start(self, platform: &kvmesh_platform::Platform) {
+        self.withhold_stored_texts();
+        platform.spawn(self.clone().release_texts(self.mesh.log().is_voter()));
         platform.spawn(self.clone().serve_streams());
         platform.spawn(self.clone().apply_deferred_revocations());
         platform.spawn(self.run_exchanges(platform.clone()));

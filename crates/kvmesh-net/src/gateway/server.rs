@@ -7,6 +7,7 @@ use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
+use kvmesh_log::zones::is_zone_linked;
 use tokio::time::timeout;
 
 use super::Gateway;
@@ -97,9 +98,33 @@ impl Gateway {
             )),
             request => {
                 self.authorize_gateway(&peer).await?;
+                match &request {
+                    Request::GetBlob(_) if !self.may_send_texts(true).await => {
+                        return Err(ChangeError::create_failure(
+                            "its gateway sends no text until it has read its quorum",
+                        ));
+                    }
+                    Request::Submit { change, .. } | Request::Restore(change)
+                        if change.has_blobs() =>
+                    {
+                        self.withhold_texts();
+                    }
+                    _ => {}
+                }
                 self.mesh.send_request(request).await
             }
         }
+    }
+
+    /// Whether this box may send texts to the gateways that it lists, one of which may have been
+    /// revoked while it was off. A zone that is not linked never becomes current.
+    pub(super) async fn may_send_texts(&self, forces_read: bool) -> bool {
+        let (log, currency) = (self.mesh.log(), self.mesh.currency());
+        if !log.read(|register| is_zone_linked(register, log.zone())) {
+            return true;
+        }
+        currency.check_currency(forces_read).await;
+        currency.is_current()
     }
 
     /// Fails unless `peer` is a listed gateway of another zone.

@@ -159,6 +159,11 @@ impl Log {
         {
             return responder.respond(&encode(&ChunkResponse::Withheld));
         }
+        if !is_closure && self.is_withheld(&request.blob) {
+            responder.respond(&encode(&ChunkResponse::Withheld));
+            // Without a request, the first read may be minutes away.
+            return self.inner.currency.check_currency(false).await;
+        }
         let Some(encoding) = self.encode_blob(peer, request.blob, request.base).await else {
             return responder.respond(&encode(&ChunkResponse::Missing));
         };

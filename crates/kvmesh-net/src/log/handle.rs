@@ -20,6 +20,7 @@ use super::segments::Segments;
 use super::task_state::{
     EncodingCache, PendingPushes, SharedMerges, StoreQueues, StoredLog, TemplateTexts,
 };
+use super::withholding::WithheldTexts;
 use crate::transport::{Service, Transport};
 
 #[derive(Debug, thiserror::Error)]
@@ -52,6 +53,7 @@ pub(super) struct Inner {
     pub merges: SharedMerges,
     pub store_queues: Mutex<StoreQueues>,
     pub template_texts: TemplateTexts,
+    pub withheld_texts: Mutex<WithheldTexts>,
     /// One channel per subscriber, because a channel wakes its receivers in random order.
     subscribers: Mutex<Vec<watch::Sender<()>>>,
     pub driver_wakeup: Notify,
@@ -71,6 +73,7 @@ impl Log {
     ) -> Self {
         let members = directory.list_members();
         let mut replica = Replica::new(stored.blobs, members, platform.fork_rng());
+        let withheld_texts = WithheldTexts::new(local_id, &stored.entries).into();
         replica.restore_entries(stored.entries);
         replica.update_flash_state(&stored.segments);
         let inner = Inner {
@@ -88,6 +91,7 @@ impl Log {
             merges: SharedMerges::default(),
             store_queues: Mutex::default(),
             template_texts: TemplateTexts::default(),
+            withheld_texts,
             subscribers: Mutex::default(),
             driver_wakeup: Notify::new(),
             saver_wakeup: Notify::new(),

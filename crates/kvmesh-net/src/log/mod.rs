@@ -22,6 +22,7 @@ mod store;
 mod store_server;
 mod task_state;
 mod templates;
+mod withholding;
 
 pub use currency::CurrencyMonitor;
 pub(crate) use currency_driver::CurrencyDriver;

@@ -164,6 +164,10 @@ impl From<DeferredRevocation> for EncodedChange {
 }
 
 impl EncodedChange {
+    pub(crate) fn has_blobs(&self) -> bool {
+        !self.blobs.is_empty()
+    }
+
     /// Verifies that `operator` has signed the entries. The caller verifies the records.
     pub(crate) fn verify(self, operator: &PublicKey) -> Result<Change, EntryError> {
         let blob_refs: Vec<_> = self

@@ -134,6 +134,9 @@ impl Log {
                 Ok(()) => {
                     let end_time = self.compute_grace_end(options.goal, &mut round);
                     if now >= end_time.min(deadline) {
+                        if options.goal == Goal::Read && options.fixed_sets.is_none() {
+                            self.release_own_texts();
+                        }
                         let responses = round.responses;
                         return Ok(Quorum { tracker, responses });
                     }
