@@ -1,5 +1,7 @@
 //! Three zones of four boxes. The first two boxes of each are its gateways.
 
+mod gateways;
+
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, Ordering};
 

@@ -1,9 +1,15 @@
 //! The operator's commands in a site with the zones "main" and "east".
 
+use std::net::SocketAddr;
+
+use kvmesh_core::codec::decode;
 use kvmesh_core::file::FileId;
+use kvmesh_core::identity::NodeId;
+use kvmesh_net::operator::Request;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::command_proxy::run_with_proxy;
 use crate::confirmed_changes::start_boxes;
 use crate::harness::{CHAT_PATH, TestBox, create_text, wait_until};
 use crate::named_templates::{name_text, wait_for_entries};
@@ -424,4 +430,89 @@ fn edit_through_a_new_zone_reads_the_first_zone() {
     wait_for_text(&site.main_boxes[2], "second");
     let zones = site.run_command(&["zone", "list"]);
     assert_eq!(list_fields(&zones, "is_linked"), [true, true]);
+}
+
+/// Enrols a box with `invitation_path`, and starts it at `address`.
+fn start_replacement(invitation_path: &str, address: SocketAddr) -> TestBox {
+    let mut test_box = TestBox::new();
+    test_box.config.mesh.listen_address = address;
+    test_box.run_json_command(&["join", invitation_path, "--label=9Z", "--keep-invitation"]);
+    test_box.start_process();
+    test_box
+}
+
+/// Bugs P594, P595 and W551.
+#[test]
+fn moved_gateway_is_replaced_with_an_earlier_invitation() {
+    let mut site = Site::start(5);
+    site.run_command(&["zone", "remove", "east", "--yes"]);
+    let gateway_option = site.get_address_option("gateway", 3);
+    let result = site.run_command(&["zone", "create", "east", &gateway_option]);
+    assert_eq!(result["name"], "east");
+    let path = site.main_boxes[0].directory.path().join("spare");
+    let path = path.to_str().unwrap();
+    site.run_command(&["invite", path, "--zone", "east"]);
+    site.east_boxes[3].stop_process(Signal::KILL);
+    let new_gateway = start_replacement(path, site.east_boxes[3].config.mesh.listen_address);
+    new_gateway.wait_for_members(6);
+    site.run_command(&["invite", "--close", path, "--yes"]);
+    site.publish_text("second");
+    wait_for_text(&site.east_boxes[4], "second");
+}
+
+/// Bug W551.
+#[test]
+fn replacement_that_has_not_found_its_zone_confirms_nothing() {
+    let mut site = Site::start(3);
+    for test_box in &mut site.east_boxes {
+        test_box.stop_process(Signal::KILL);
+    }
+    // This computer has not seen the zone's members.
+    site.key_option = site.main_boxes[0].write_operator_key_as("second.key");
+    let path = site.main_boxes[0].directory.path().join("spare");
+    let path = path.to_str().unwrap();
+    site.run_command(&["invite", path, "--zone", "east"]);
+    let new_gateway = start_replacement(path, site.east_boxes[0].config.mesh.listen_address);
+    wait_for_text(&new_gateway, "first");
+    site.assert_failure(&["invite", "--close", path, "--yes"], 1, "--accept-members");
+    let path = site.main_boxes[2].write_file("house.txt", "second");
+    site.assert_failure(&["template", "publish", &path, "--yes"], 3, "\n  east: ");
+}
+
+/// Returns the gateway through which `request` submits a change.
+fn get_submitting_gateway(request: &Request) -> Option<NodeId> {
+    let Request::Forward { route, request } = request else {
+        return None;
+    };
+    matches!(decode(request), Ok(Request::Submit { .. })).then_some(route.gateway_id)
+}
+
+/// Bug S582.
+#[test]
+fn revocation_that_its_gateway_loses_reaches_the_zone() {
+    let site = Site::start(4);
+    let arguments = ["revoke", "3A", "--yes", &site.key_option];
+    let output = run_with_proxy(&site.main_boxes[2], &arguments, |request| {
+        get_submitting_gateway(request).is_none()
+    });
+    assert!(!output.status.success(), "{output:?}");
+    site.east_boxes[2].wait_for_members(3);
+}
+
+#[test]
+fn edit_is_repeated_through_another_gateway() {
+    let mut site = Site::start(5);
+    let members = site.run_command(&["members", "--zone", "east"]);
+    let path = site.main_boxes[2].write_file("house.txt", "second");
+    let arguments = ["template", "publish", &path, "--yes", &site.key_option];
+    let mut has_failed = false;
+    let output = run_with_proxy(&site.main_boxes[2], &arguments, |request| {
+        if let Some(id) = get_submitting_gateway(request).filter(|_| !has_failed) {
+            let index = usize::from(members[1]["id"] == id.to_string());
+            site.east_boxes[index].stop_process(Signal::KILL);
+            has_failed = true;
+        }
+        true
+    });
+    assert!(has_failed && output.status.success(), "{output:?}");
 }

@@ -157,3 +157,54 @@ fn single_box_keeps_its_limit_and_its_names_through_a_read_error() {
         }
     });
 }
+
+/// Bug W406.
+#[test]
+fn old_disk_sends_a_withdrawn_text_to_no_box() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(7), 7).await;
+        cluster.publish_template(0, "rules").await.unwrap();
+        sleep_seconds(60).await;
+        (cluster.network).apply_fault(&LinkFault::Partition(vec![5, 6]));
+        let name = name_text(&cluster.meshes[4], "key", "under the pot").await;
+        let disk = cluster.network.get_disk(4);
+        let old_files = disk.copy_files("");
+        withdraw_name(&cluster.meshes[4], &name).await.unwrap();
+        cluster.network.kill_node(4);
+        disk.delete_files("");
+        for (path, content) in old_files {
+            disk.set_file(&path, content);
+        }
+        (cluster.network).apply_fault(&LinkFault::Partition(vec![4, 5, 6]));
+        cluster.start_box(4).await;
+        sleep_seconds(300).await;
+        assert!(is_listed(&cluster.meshes[4], &name));
+        assert!(
+            !cluster.meshes[5..]
+                .iter()
+                .any(|mesh| is_listed(mesh, &name))
+        );
+    });
+}
+
+#[test]
+fn unconfirmed_text_spreads_after_a_restart() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(5), 5).await;
+        cluster.publish_template(0, "rules").await.unwrap();
+        let mesh = cluster.meshes[4].clone();
+        // The requests for the text are lost once the read has ended.
+        let naming =
+            tokio::spawn(
+                async move { try_name_text(&mesh, "key", &create_random_text(20_000)).await },
+            );
+        cluster
+            .wait_until([4], 60, |mesh| !mesh.names().list_names().is_empty())
+            .await;
+        cluster.network.apply_fault(&LinkFault::Partition(vec![4]));
+        assert!(naming.await.unwrap().is_err());
+        cluster.start_box(4).await;
+        cluster.network.apply_fault(&LinkFault::Heal);
+        wait_for_entries(&cluster, 1).await;
+    });
+}
