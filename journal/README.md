@@ -44,7 +44,7 @@ Each file records one design decision: the problem, every option with its number
 - [One sync protocol](sync.md)
 - [A fixed quorum confirms changes](quorum.md)
 - [Only a read of a named set makes a box current](quorum-evidence.md)
-- [Zones and gateways](zones.md)
+- [Zones and gateways](zones.md), and [the routes to a zone](gateway-routes.md)
 - [Rollouts: waves, and the switch on a box](rollouts.md)
 - [Distributing a rollout's files](rollout-distribution.md)
 - [Editing a template from two computers](template-history.md)
@@ -52,7 +52,7 @@ Each file records one design decision: the problem, every option with its number
 - [Congestion after a template edit](template-edit-congestion.md)
 - [Named templates](named-templates.md)
 - [Residents' names on the register](names-on-the-register.md)
-- [A backup spreads a withdrawn name in a partition](withdrawn-name-in-a-partition.md)
+- [A backup spreads a withdrawn name in a partition](withdrawn-name-in-a-partition.md), and [the texts that now wait for a read](withheld-texts.md)
 - [Activating an edit when the boxes are ready](activation-when-ready.md)
 - [A household's share of the flash](household-share-of-flash.md)
 - [The default model](default-model.md)

@@ -9,3 +9,5 @@ It is not, and it stays:
 - The three boxes are in the same state as any that have a name and miss its withdrawal, which 0.7.0 allowed too. The withdrawal wins when the partition heals, and the test asserts that.
 - An unconfirmed change keeps spreading by design. Holding it back needs the pending names that lost confirmed ones (L40).
 - With a quorum set, the restored box cannot become current in that partition, and says so. Without one, three boxes are all that any command asks.
+
+The last argument was wrong: the boxes that receive the text do stay current. [W406](bugs/W406-old-card-spreads-withdrawn-name.md) withholds it.
