@@ -21,8 +21,8 @@ Both keep the operator's access, so another `zone update` undoes them.
 ## Selecting a gateway
 
 A response over the cable says nothing about the radio. Repeating a failed confirmation alone would cost 60 s per isolated gateway, and `members` would still show its stale list.
-So each route is tested with a quorum read of at most 5 s. If no gateway has a quorum, as before `quorum recover`, the one that reaches the most of 16 members is taken.
-A confirmation that still fails, as on an unwritable card, is repeated while the best route is a new one.
+So each route is tested with a quorum read of at most 5 s, and a probe of the gateway's card. A first version omitted that probe, and selected an unwritable gateway again, because it had the change in memory. If no gateway has a quorum, as before `quorum recover`, the one that reaches the most of 16 members is taken.
+A confirmation that still fails, as when the gateway dies, is repeated while the best route is a new one.
 
 The building view still takes the first gateway that responds. Its poll lasts 10 s, and an isolated gateway shows as a zone of unreachable boxes, which is a problem either way.
 

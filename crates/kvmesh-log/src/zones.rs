@@ -314,7 +314,7 @@ pub fn list_gateway_history(register: &Register, zone: ZoneId) -> Vec<SocketAddr
     for gateway in listings.flat_map(|zone| &zone.gateways) {
         match history.iter_mut().find(|other| other.id == gateway.id) {
             Some(other) => other.address = gateway.address,
-            None => history.extend(gateway.id.map(|_| gateway.clone())),
+            None => history.extend(gateway.id.map(|_| *gateway)),
         }
     }
     history.iter().map(|gateway| gateway.address).collect()

@@ -22,7 +22,7 @@ const GATEWAY_READ_TIMEOUT: Duration = Duration::from_secs(5);
 const SAMPLE_SIZE: usize = 16;
 
 /// Like [`find_route`]. A gateway without its radio still responds over the cable, so this returns
-/// the first that can read its quorum, or else the one that reaches the most members.
+/// the first that can write its log and read its quorum, or else the one with the most peers.
 pub async fn find_working_route(
     target: &impl ChangeTarget,
     zone: ZoneId,
@@ -35,7 +35,10 @@ pub async fn find_working_route(
             return Err(ChangeError::create_failure("the route has an excluded box"));
         }
         let gateway = ZoneTarget { target, route };
-        if (read_quorum(&gateway, GATEWAY_READ_TIMEOUT, &[]).await).is_ok() {
+        let writable_ids = probe_boxes(&gateway, vec![route.gateway_id]).await;
+        if writable_ids.is_ok_and(|ids| !ids.is_empty())
+            && (read_quorum(&gateway, GATEWAY_READ_TIMEOUT, &[]).await).is_ok()
+        {
             return Ok(route);
         }
         excluded_ids.push(route.gateway_id);
