@@ -10,13 +10,15 @@ from typing import Any
 
 STRING, INTEGER, NUMBER, BOOLEAN = ({"type": name} for name in ("string", "integer", "number", "boolean"))
 EMPTY_VALUES: list[Any] = [None, "", [], {}]
+# The later tasks were written after the last change of the grammar.
+TUNED_FORMAT_COUNT, TUNED_CALL_COUNT = 24, 8
 UNSTATED_TEXTS = ("none", "n/a", "unknown", "not ", "null")
 
 
 @dataclass
 class OutputRequest:
     group: str
-    task_index: int
+    is_held_out: bool
     body: dict[str, Any]
     # The answer's JSON, or the call with "name" and "arguments", or None if no call is right.
     expected: Any
@@ -144,6 +146,47 @@ FORMAT_TASKS: list[tuple[str, Any, dict[str, list[Any]]]] = [
     ("Which devices are faulty?", create_object(faulty_devices=create_array(STRING), count=INTEGER), {
         "The oven and the fan are broken.": [["oven", "fan"], 2], "Everything works.": [None, 0],
         "The lamp works, but the printer is dead.": [["printer"], 1], "The boiler failed.": [["boiler"], 1]}),
+    ("Extract the invoice.", create_object({"due_date": STRING}, vendor=STRING, amount=NUMBER), {
+        "Aqua Works bills you $46.20, due 3 March.": ["Aqua Works", 46.2, ("03", "March")],
+        "Invoice from Volt & Co over 130 euros.": ["Volt", 130, None],
+        "Please pay Glass Bros €75.": ["Glass Bros", 75, None], "NetOne: 19.99 per month": ["NetOne", 19.99, None]}),
+    ("Does the resident need urgent help?", create_object(urgent=BOOLEAN), {
+        "I smell gas in the stairwell.": [True], "Could I borrow a ladder next month?": [False],
+        "My kitchen is on fire.": [True], "Thanks for the nice summer party.": [False]}),
+    ("Check this statement.", create_object(is_true=BOOLEAN, explanation=STRING), {
+        "The sun orbits the moon.": [False], "Water boils at 100 degrees Celsius.": [True],
+        "Spiders have two legs.": [False], "A year has twelve months.": [True]}),
+    ("Extract the pet.", create_object({"age": INTEGER}, name=STRING, species=create_enum("dog cat bird fish")), {
+        "Rex is a 4-year-old dog.": ["Rex", "dog", 4], "Our cat is called Mimi.": ["Mimi", "cat", None],
+        "Polly the parrot is 12.": ["Polly", "bird", 12], "Bubbles, a goldfish": ["Bubbles", "fish", None]}),
+    ("Give the tags of this note.", create_object(tags=create_array(STRING)), {
+        "#garden #tools": [["garden", "tools"]], "Tagged: laundry": [["laundry"]],
+        "Tags are rent, bank and letter.": [["rent", "bank", "letter"]], "This note has no tags.": [None]}),
+    ("Extract the trip.", create_object(origin=STRING, destination=STRING, passengers=INTEGER), {
+        "Two tickets from Bonn to Paris.": ["Bonn", "Paris", 2], "I fly alone from Rome to Oslo.": ["Rome", "Oslo", 1],
+        "Leeds - Hull, 5 people": ["Leeds", "Hull", 5], "The 3 of us go to Bern from Lyon.": ["Lyon", "Bern", 3]}),
+    ("Extract the device's status.", create_object(device=STRING, battery=INTEGER, online=BOOLEAN), {
+        "Door sensor: battery 64%, online": ["door sensor", 64, True],
+        "The remote is offline, and its battery is at 3%.": ["remote", 3, False],
+        "tablet battery=90 online=yes": ["tablet", 90, True], "Camera, 15 percent, not online": ["camera", 15, False]}),
+    ("Find the intent.", create_object(intent=create_enum("book_room report_fault ask_question")), {
+        "I want the common room on Friday.": ["book_room"], "The lift is stuck.": ["report_fault"],
+        "When does the office open?": ["ask_question"], "My tap leaks.": ["report_fault"]}),
+    ("Extract the review.", create_object(product=STRING, rating=INTEGER, recommended=BOOLEAN), {
+        "This kettle deserves 5 stars, buy it!": ["kettle", 5, True], "Toaster: 1 star. Avoid.": ["toaster", 1, False],
+        "I give the fan 4 stars and recommend it.": ["fan", 4, True],
+        "2 stars for the iron, I do not recommend it.": ["iron", 2, False]}),
+    ("Extract the meeting.", create_object(topic=STRING, organizer=create_object(name=STRING)), {
+        "Hana invites you to discuss the budget.": ["budget", {"name": "Hana"}],
+        "Roof repairs, organized by Ivo Marsh": ["roof", {"name": "Ivo"}],
+        "Kim chairs the meeting on parking.": ["parking", {"name": "Kim"}],
+        "Garden plans (host: Lou)": ["garden", {"name": "Lou"}]}),
+    ("Translate into French.", create_object({"note": allow_null(STRING)}, translation=STRING), {
+        "Thank you": ["merci"], "Good evening": ["bonsoir"], "the house": ["maison"], "water": ["eau"]}),
+    ("Extract the chores.", create_object(chores=create_array(create_object(person=STRING, task=STRING))), {
+        "Max cooks, and Zoe cleans.": [[{"person": "Max", "task": "cook"}, {"person": "Zoe", "task": "clean"}]],
+        "Una waters the plants.": [[{"person": "Una", "task": "water"}]], "Nobody has a chore today.": [None],
+        "Shopping: Ed": [[{"person": "Ed", "task": "shop"}]]}),
 ]  # fmt: skip
 
 ROOMS = create_enum("kitchen bedroom living_room bathroom")
@@ -205,6 +248,31 @@ CALL_TASKS: list[tuple[dict[str, tuple[str, Any]], dict[str, Any]]] = [
         "Move the kitchen blind to 60%.": ("move_blind", {"room": "kitchen", "position": 60}),
         "Living room blind to 25.": ("move_blind", {"room": "living_room", "position": 25}),
         "Delete my dentist appointment.": None, "Move the office blind to 10%.": None}),
+    ({"set_fan": ("Set the fan's speed.", create_object(speed=create_enum("low medium high"))),
+      "set_volume": ("Set the volume.", create_object(level=INTEGER | {"minimum": 0, "maximum": 100}))}, {
+        "Fan on High.": ("set_fan", {"speed": "high"}), "Slow the fan down to low.": ("set_fan", {"speed": "low"}),
+        "Volume 35%.": ("set_volume", {"level": 35}), "Mute the speaker.": ("set_volume", {"level": 0}),
+        "Set the fan to hurricane.": None, "Open the window.": None}),
+    ({"book_slot": ("Book the laundry.", create_object(day=create_enum("monday tuesday friday"), hour=INTEGER)),
+      "report_fault": ("Report a fault.", create_object({"is_urgent": BOOLEAN}, flat=STRING, text=STRING))}, {
+        "Book the laundry on Monday at 9.": ("book_slot", {"day": "monday", "hour": 9}),
+        "Laundry: Friday, 18 o'clock.": ("book_slot", {"day": "friday", "hour": 18}),
+        "The tap in flat 12 drips.": ("report_fault", {"flat": "12", "text": "drip"}),
+        "Urgent: no power in flat 4.": ("report_fault", {"flat": "4", "is_urgent": True}),
+        "Book the laundry on Sunday at 10.": None, "Good evening.": None}),
+    ({"water_plants": ("Water a bed.", create_object(bed=INTEGER, minutes=NUMBER)),
+      "set_pump": ("Switch the pump.", create_object(is_on=BOOLEAN))}, {
+        "Water bed 3 for 10 minutes.": ("water_plants", {"bed": 3, "minutes": 10}),
+        "Give the second bed 2.5 minutes of water.": ("water_plants", {"bed": 2, "minutes": 2.5}),
+        "Pump off.": ("set_pump", {"is_on": False}), "Start the pump.": ("set_pump", {"is_on": True}),
+        "Mow the lawn.": None, "What is a tulip?": None}),
+    ({"convert": ("Convert money.", create_object(amount=NUMBER, to=create_enum("EUR USD GBP"))),
+      "search": ("Search the web.", create_object({"max_results": INTEGER}, query=STRING))}, {
+        "Convert 20 dollars to euros.": ("convert", {"amount": 20, "to": "EUR"}),
+        "How much is €9.50 in pounds?": ("convert", {"amount": 9.5, "to": "GBP"}),
+        "Search for bread recipes.": ("search", {"query": "bread"}),
+        "Find 3 pages about owls.": ("search", {"query": "owl", "max_results": 3}),
+        "Convert 5 euros to yen.": None, "Goodbye.": None}),
 ]  # fmt: skip
 
 
@@ -220,7 +288,7 @@ def list_format_requests() -> list[OutputRequest]:
             expected = dict(zip(schema["properties"], values, strict=False))
             for group, hint in hints.items():
                 body = {"messages": [{"role": "user", "content": f"{instruction}{hint}\n\n{text}"}], "format": schema}
-                requests.append(OutputRequest(group, index, body, expected))
+                requests.append(OutputRequest(group, index >= TUNED_FORMAT_COUNT, body, expected))
     return requests
 
 
@@ -240,5 +308,5 @@ def list_call_requests() -> list[OutputRequest]:
                     "tool_choice": "required" if mode == "required" else "auto",
                 }
                 expected = call and {"name": call[0], "arguments": call[1]}
-                requests.append(OutputRequest(f"call, {mode}", index, body, expected))
+                requests.append(OutputRequest(f"call, {mode}", index >= TUNED_CALL_COUNT, body, expected))
     return requests

@@ -1,6 +1,6 @@
 """Count the right, wrong and failed answers to realistic requests for JSON formats and calls.
 
-One box per core answers greedily. The tasks with an even index were used for tuning, and the others were not.
+One box per core answers greedily.
 """
 
 import argparse
@@ -18,7 +18,6 @@ from bench.harness.lab_mesh import BINARY_DIRECTORY, DEFAULT_MODEL_PATH
 from bench.measure.output_requests import OutputRequest, is_match, list_call_requests, list_format_requests
 
 OUTCOMES = ("right", "wrong", "failed")
-TASK_PARITIES = {"tuning": [0], "held-out": [1], "all": [0, 1]}
 
 
 def judge_answer(request: OutputRequest, answer: Answer) -> str:
@@ -46,11 +45,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary-directory", type=Path, default=BINARY_DIRECTORY)
     parser.add_argument("--model", type=Path, default=DEFAULT_MODEL_PATH)
-    parser.add_argument("--tasks", choices=TASK_PARITIES, default="all")
+    parser.add_argument("--tasks", choices=["held-out", "tuned"], default="held-out")
     parser.add_argument("--output", type=Path, help="a JSON Lines file for all requests and answers")
     args = parser.parse_args()
     requests = list_format_requests() + list_call_requests()
-    requests = [request for request in requests if request.task_index % 2 in TASK_PARITIES[args.tasks]]
+    requests = [request for request in requests if request.is_held_out == (args.tasks == "held-out")]
     job_count = len(os.sched_getaffinity(0))
     with ThreadPoolExecutor(job_count) as executor:
         batches = [requests[index::job_count] for index in range(job_count)]

@@ -80,13 +80,14 @@ impl Matches {
             .any(|item| item.types.contains(Types::STRING) && item.strings.is_none())
     }
 
-    pub fn create_target(&self, key: &str) -> Target<'_> {
+    pub fn create_target<'a>(&'a self, key: &'a str) -> Target<'a> {
         let units = self.iter().map(|item| item.units);
         Target {
             types: self.get_types(),
             allows_any_string: self.allows_any_string(),
             constants: self.get_constants(),
             units: units.chain([Units::from_text(key)]).collect(),
+            key,
         }
     }
 }

@@ -73,13 +73,17 @@ impl Units {
         }
     }
 
-    /// Removes the symbol of a unit, unless the schema also names another one.
+    /// Removes the symbol or the name of a unit, unless the schema also names another one.
     fn strip_symbol(self, text: &str) -> Option<String> {
         let is_expected =
             |unit| self - Self::DESCRIBED == unit || self.contains(Self::UNSPECIFIED | unit);
         let text = text.to_lowercase();
-        let number = (UNITS.into_iter().filter(|(unit, ..)| is_expected(*unit)))
-            .find_map(|(_, symbol, _)| text.strip_prefix(symbol).or(text.strip_suffix(symbol)))?;
+        let number = (UNITS.into_iter().filter(|(unit, ..)| is_expected(*unit))).find_map(
+            |(_, symbol, names)| {
+                let mut suffixes = names.split(' ').chain([symbol]);
+                (text.strip_prefix(symbol)).or(suffixes.find_map(|name| text.strip_suffix(name)))
+            },
+        )?;
         // "€1.250" is 1250 in much of Europe.
         let is_ambiguous = (number.trim().split_once('.')).is_some_and(|(_, part)| part.len() == 3);
         (!is_ambiguous).then(|| number.trim().to_owned())
@@ -92,6 +96,8 @@ pub struct Target<'a> {
     pub allows_any_string: bool,
     pub constants: Option<&'a Constants>,
     pub units: Units,
+    /// Empty for a root or an item.
+    pub key: &'a str,
 }
 
 /// One JSON scalar.
@@ -180,6 +186,10 @@ impl Target<'_> {
             .or(literal)
     }
 
+    fn is_key(&self, text: &str) -> bool {
+        !text.is_empty() && self.key.strip_prefix("is_").unwrap_or(self.key) == text
+    }
+
     fn convert_to_boolean(&self, text: &str) -> Option<Scalar> {
         let text = text.to_lowercase();
         let sentence_start = (text.split_once([',', '.', '!']))
@@ -189,6 +199,9 @@ impl Target<'_> {
             // "No. 5" is a number.
             (_, Some(("no", rest))) if rest.trim().parse::<u64>().is_ok() => return None,
             ("false" | "no" | "0", _) | (_, Some(("no", _) | ("false", ""))) => "false",
+            // As in `"online": "not online"`.
+            _ if self.is_key(&text) => "true",
+            _ if (text.strip_prefix("not ")).is_some_and(|text| self.is_key(text)) => "false",
             _ => return None,
         };
         Scalar::from_literal(literal).filter(|_| self.types.intersects(Types::BOOLEAN))
