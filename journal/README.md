@@ -114,6 +114,7 @@ Each file records one design decision: the problem, every option with its number
 
 - [Request semantics](request-semantics.md)
 - [A grammar that never substitutes](output-grammar.md)
+- [A client gets what the model wrote](output-rule.md)
 - [The HTTP layer and the building view](http-and-dashboard.md)
 - [Home Assistant and Open WebUI themselves](real-applications.md)
 - [Client profiles](client-profiles.md)

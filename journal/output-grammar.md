@@ -1,5 +1,7 @@
 # A grammar that never substitutes
 
+Its notion of a choice was [replaced](output-rule.md).
+
 ## The problem
 
 0.7.0 compiled each schema with llguidance, and masked every token that it did not allow. With granite-4.0-350m, the first model in the tests that is trained for tools, that turned wrong calls into other, valid ones with status 200:

@@ -160,7 +160,10 @@ def is_conversion(reference: Any, actual: Any) -> bool:
         case bool():
             return bool(re.fullmatch(r"true|1|yes([,.!].*)?" if actual else r"false|0|no([,.!].*)?", text))
         case int() | float():
-            return isinstance(reference, str) and parse_json(re.sub(r"^[+$€]| ?(%|€|°c|°f|euros?|celsius)$", "", text)) == actual
+            return (
+                isinstance(reference, str)
+                and parse_json(re.sub(r"^[+$€]| ?(%|€|°c|°f|euros?|celsius)$", "", text)) == actual
+            )
         case str():
             return reference is not None and text.replace(" ", "_") == actual.lower().replace(" ", "_")
     return actual is None and text in ("", "n/a", "none", "null")

@@ -10,7 +10,7 @@ from typing import Any
 
 STRING, INTEGER, NUMBER, BOOLEAN = ({"type": name} for name in ("string", "integer", "number", "boolean"))
 EMPTY_VALUES: list[Any] = [None, "", [], {}]
-# The later tasks were written after the last change of the grammar.
+# The later tasks were written after the grammar. See journal/output-rule.md.
 TUNED_FORMAT_COUNT, TUNED_CALL_COUNT = 24, 8
 UNSTATED_TEXTS = ("none", "n/a", "unknown", "not ", "null")
 

@@ -10,3 +10,6 @@
 The cost is in the manual: for "Ines Roth from Bonn, a baker" and optional `email` and `phone`, granite-4.0-350m invents both, and with 0.7.0 the first.
 
 **Tests.** `undeclared_argument_never_becomes_an_optional_one`.
+
+**The remainder is fixed.** [No optional key is chosen](../output-rule.md) in a format either. An undeclared member is omitted, and an object with only such members fails. The cost is an optional value whose key the model does not guess.
+The test is `undeclared_key_is_omitted_and_never_becomes_an_optional_one`.
