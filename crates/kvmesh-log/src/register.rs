@@ -50,6 +50,7 @@ pub struct Register {
     /// See [`Self::set_members`].
     members: Option<Arc<[Arc<Member>]>>,
     parked_entries: BTreeMap<NodeId, Vec<Arc<Entry>>>,
+    stored_blobs: BTreeSet<BlobRef>,
 }
 
 #[derive(Clone, Default)]
@@ -108,6 +109,15 @@ impl Register {
             self.entries_by_key.entry(key).or_default().insert(other);
         }
         Some(entry)
+    }
+
+    /// Sets the blobs that this replica has, whose names then keep their space.
+    pub fn set_stored_blobs(&mut self, blobs: BTreeSet<BlobRef>) {
+        self.stored_blobs = blobs;
+    }
+
+    pub(crate) fn is_blob_stored(&self, blob: &BlobRef) -> bool {
+        self.stored_blobs.contains(blob)
     }
 
     pub fn get(&self, id: &EntryId) -> Option<&Arc<Entry>> {

@@ -17,8 +17,8 @@ pub(crate) use signing::is_list_of_removal;
 pub use signing::{NameCommand, sign_kept_names, sign_removal_list};
 pub use template::{NAME_SEPARATOR, NamedTemplate};
 pub use view::{
-    has_tagged_entry, has_withdrawal, is_name_removed, list_author_namings, list_namings,
-    list_parked_namings,
+    has_tagged_entry, has_withdrawal, is_name_offered, is_name_removed, list_author_namings,
+    list_namings, list_parked_namings,
 };
 
 #[cfg(test)]

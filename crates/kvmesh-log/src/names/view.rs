@@ -1,20 +1,24 @@
 //! The names that are in effect.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use kvmesh_core::identity::NodeId;
+use kvmesh_records::IdPrefix;
 
 use super::NameMarker;
+use super::limits::{MAX_AUTHOR_BYTES, MAX_NAME_COUNT};
 use super::retention::get_rank;
 use crate::blob::BlobRef;
 use crate::body::{Key, Value};
 use crate::entry::Entry;
 use crate::id::NameHash;
 use crate::register::Register;
+use crate::roster;
 
 /// Four times what a box names itself, because a box with an old disk does not see its other names.
-pub(super) const MAX_LISTED_AUTHOR_BYTES: usize = 4 * super::limits::MAX_AUTHOR_BYTES + (16 << 10);
+pub(super) const MAX_LISTED_AUTHOR_BYTES: usize = 4 * MAX_AUTHOR_BYTES + (16 << 10);
 /// Three times what boxes name themselves, because they do not see the namings across a partition.
 const MAX_LISTED_TOTAL_BYTES: usize = 3 * super::limits::MAX_TOTAL_BYTES;
 /// The memory and flash of a name besides its text.
@@ -36,12 +40,14 @@ pub fn list_author_namings(register: &Register, author: NodeId) -> Vec<&Arc<Entr
     namings
 }
 
-/// Returns the namings whose texts replicas store. Only authors that ignore their own limits can
-/// exceed the space, and those who store the most then lose their latest names.
+/// Returns the namings whose texts this replica stores. If they exceed the space, those of the roster
+/// that are within their author's limits come first, then those whose texts it has, and then those of
+/// the authors who store the least. So only the roster's names can displace one, and none of its own.
 pub fn list_namings(register: &Register) -> Vec<&Arc<Entry>> {
+    let closures = roster::list_closures(register);
     let mut ranked_namings = Vec::new();
     for author in register.list_authors() {
-        let mut author_bytes = 0;
+        let mut text_bytes = 0;
         let mut namings = list_author_namings(register, author);
         if register.get_effective(&Key::KeptNames(author)).is_some() {
             // A revoked box cannot withdraw the names that the operator has removed.
@@ -50,23 +56,41 @@ pub fn list_namings(register: &Register) -> Vec<&Arc<Entry>> {
                 name.is_none_or(|name| !is_name_removed(register, name))
             });
         }
-        for entry in namings {
-            let earlier_bytes = author_bytes;
-            author_bytes += get_text_bytes(entry) + NAME_OVERHEAD_BYTES;
+        let is_in_roster = closures.iter().any(|closure| {
+            let ids = &closure.admitted_boxes;
+            ids.binary_search(&IdPrefix::from(&author)).is_ok()
+        });
+        for (index, entry) in namings.into_iter().enumerate() {
+            text_bytes += get_text_bytes(entry);
+            let author_bytes = text_bytes + (index + 1) * NAME_OVERHEAD_BYTES;
             if author_bytes <= MAX_LISTED_AUTHOR_BYTES {
-                ranked_namings.push((earlier_bytes, entry));
+                let is_within_limits = index < MAX_NAME_COUNT && text_bytes <= MAX_AUTHOR_BYTES;
+                let is_stored = (entry.blob()).is_some_and(|blob| register.is_blob_stored(&blob));
+                let priority = Reverse((is_in_roster && is_within_limits, is_stored));
+                ranked_namings.push(((priority, author_bytes), entry));
             }
         }
     }
-    ranked_namings.sort_by_key(|(earlier_bytes, _)| *earlier_bytes);
-    let mut total_bytes = 0;
+    ranked_namings.sort_by_key(|(rank, _)| *rank);
+    let (mut total_bytes, mut counted_blobs) = (0, BTreeSet::new());
     let namings = ranked_namings.into_iter().map(|(_, entry)| entry);
     namings
         .take_while(|entry| {
-            total_bytes += get_text_bytes(entry) + NAME_OVERHEAD_BYTES;
+            // Anyone can refer to a stored text, which must not count twice.
+            let is_new = counted_blobs.insert(entry.blob());
+            total_bytes += usize::from(is_new) * get_text_bytes(entry) + NAME_OVERHEAD_BYTES;
             total_bytes <= MAX_LISTED_TOTAL_BYTES
         })
         .collect()
+}
+
+/// Whether any author offers `name`, even beyond the space of [`list_namings`].
+pub fn is_name_offered(register: &Register, name: NameHash) -> bool {
+    let has_naming = |author| {
+        let entry = register.get_effective(&Key::Name { author, name });
+        entry.is_some_and(|entry| entry.body().value != Value::Removed)
+    };
+    !is_name_removed(register, name) && register.list_authors().into_iter().any(has_naming)
 }
 
 /// Returns the namings of the boxes that are neither members nor have a list of kept names yet.

@@ -309,6 +309,7 @@ impl Replica {
     fn apply_changes(&mut self) {
         self.machine
             .set_digest(compute_set_digest(&self.register), get_time());
+        (self.register).set_stored_blobs(self.blobs.keys().copied().collect());
         self.required_blobs = self.register.list_required_blobs();
         self.update_downloads();
     }

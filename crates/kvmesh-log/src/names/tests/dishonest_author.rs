@@ -105,6 +105,52 @@ fn many_authors_beyond_their_limits_fill_bounded_flash_and_displace_no_smaller_a
     assert!((0..8).all(|index| is_named(&register, &index.to_string().repeat(8000))));
 }
 
+/// Adds 1,500 authors, each with one text of `size_bytes`.
+fn add_new_authors(register: &mut Register, size_bytes: u32) {
+    for index in 0..1500_u16 {
+        let mut seed = [7; 32];
+        seed[..2].copy_from_slice(&index.to_le_bytes());
+        let key_pair = KeyPair::from_seed(seed);
+        let body = EntryBody {
+            key: Key::Name {
+                author: key_pair.public_key(),
+                name: NameHash([0; 16]),
+            },
+            value: Value::Text {
+                blob: BlobRef {
+                    size_bytes,
+                    ..BlobRef::compute(&seed)
+                },
+                trusted_boxes: Vec::new(),
+            },
+            ..create_body(2, 0, 0, 2)
+        };
+        register.extend([Entry::sign(&get_operator(), &key_pair, body).unwrap()]);
+    }
+}
+
+#[test]
+fn new_authors_displace_no_name_that_is_stored_or_of_the_roster() {
+    let texts = ["a".repeat(30_000), "b".repeat(30_000)];
+    for is_in_roster in [false, true] {
+        let mut card = Card::new(1);
+        for text in &texts {
+            card.name_text(text).unwrap();
+        }
+        let mut register = card.register;
+        if is_in_roster {
+            let ids = [(&card.key_pair.public_key()).into()];
+            let closure = crate::roster::sign_closure(&create_key_pair(0), get_operator(), ids);
+            register.extend([closure.unwrap()]);
+        } else {
+            register.set_stored_blobs(register.list_required_blobs());
+        }
+        add_new_authors(&mut register, 20_000);
+        assert!(sum_blob_bytes(&register) <= 24 << 20);
+        assert!(texts.iter().all(|text| is_named(&register, text)));
+    }
+}
+
 #[test]
 fn blob_cannot_give_a_name_another_text() {
     let name = create_template("soup").name().to_owned();

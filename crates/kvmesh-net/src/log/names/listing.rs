@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::names::{
-    NAME_SEPARATOR, NamedTemplate, is_name_removed, list_namings, list_parked_namings,
+    NAME_SEPARATOR, NamedTemplate, is_name_offered, is_name_removed, list_namings,
+    list_parked_namings,
 };
 use kvmesh_log::{BlobRef, Entry, NameHash, Register};
 use tokio::time::{sleep, timeout};
@@ -101,12 +102,13 @@ impl Names {
     }
 
     /// Whether only boxes that have left offer `name`, and this box lacks their lists of kept names,
-    /// or whether its only namings are deferred by their authors' rate limits.
+    /// or whether its only namings are deferred by their authors' rate limits, or exceed the space.
     pub fn is_undecided(&self, name: &str) -> bool {
         let list_listed = |register: &_| list_namings(register).into_iter().cloned().collect();
-        let is_deferred = {
-            let replica = self.log().lock_replica();
-            (replica.name_budget).has_deferred_naming(NameHash::compute(name), &replica.register)
+        let is_deferred = name.contains(NAME_SEPARATOR) && {
+            let (replica, name_hash) = (self.log().lock_replica(), NameHash::compute(name));
+            (replica.name_budget).has_deferred_naming(name_hash, &replica.register)
+                || is_name_offered(&replica.register, name_hash)
         };
         (is_deferred || !self.select_offers(name, list_parked_namings).is_empty())
             && self.select_offers(name, list_listed).is_empty()
