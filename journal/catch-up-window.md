@@ -18,6 +18,18 @@ One seed. The last column is the simulation's real time, in a debug build on a l
 
 I blamed duplicate downloads for the second row, which was wrong. A count of the requests showed 3,400 listings that the *other* boxes sent to the new one, because its digests differ, and 594 pushes of entries that they had.
 
+| Entries | Link's time (s) | Until current, three seeds (s) |
+| --- | --- | --- |
+| 40 | 0.0 | 1.4 |
+| 1,840 | 1.4 | 8.2 to 9.2 |
+| 5,000 | 4.1 | 12.9 to 13.1 |
+| 10,000 | 8.4 | 19.1 to 19.2 |
+| 20,000 | 17.0 | 31.5 to 31.7 |
+| 40,000 | 34.2 | 60.0 to 74.5 |
+
+That is `measure_joins_by_log_length`: about 7 s for the join, the window's growth and the listings, and 1.45 times the link's time. At 20,000 it is 1.86 times the limit, or 2.01 times that of the bare bytes.
+The simulations of 600, 1,000 and 1,200 boxes still meet their budgets.
+
 ## The design
 
 - **The window follows the delay** (`sync/window.rs`), and aims at 40 ms of queueing, up to 128 requests. A fixed window of eight was not tried: it carries 0.5 Mbps at 140 ms, and would queue on a slow hop.

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::sync::{IdRange, Listing, Request, RequestWindow, Summary};
-use kvmesh_log::{BlobRef, Entry, EntryError, EntryId, Insertion, MAX_ENTRY_BYTES, roster};
+use kvmesh_log::{BlobRef, Entry, EntryError, EntryId, Insertion, Key, MAX_ENTRY_BYTES, roster};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::sync::{MutexGuard, Semaphore};
@@ -261,9 +261,11 @@ impl<'a> EntrySource<'a> {
         }
         let _permit = self.import_permits.acquire().await.ok()?;
         imports.retain(|(id, _, _)| !self.log.read(|register| register.contains(id)));
-        let downloads = imports
-            .iter()
-            .map(async |(_, _, blob)| self.download_candidate(blob).await.ok_or(()));
+        let downloads = imports.iter().map(async |(_, encoded, blob)| {
+            let entry = Entry::load(&operator, encoded).map_err(drop)?;
+            let is_closure = matches!(entry.body().key, Key::Roster(_));
+            self.download_candidate(blob, is_closure).await.ok_or(())
+        });
         let blobs = try_join_all(Vec::from_iter(downloads)).await.ok()?;
         for ((id, encoded, _), blob) in std::iter::zip(imports, &blobs) {
             let entry = Entry::verify_with_blob(&operator, encoded, blob).ok()?;
@@ -285,15 +287,16 @@ impl<'a> EntrySource<'a> {
     }
 
     /// Returns the content of `blob`, which no entry of this box may require yet.
-    async fn download_candidate(&self, blob: &BlobRef) -> Option<Bytes> {
+    async fn download_candidate(&self, blob: &BlobRef, is_closure: bool) -> Option<Bytes> {
         let log = self.log;
         if let Ok(Some(bytes)) = log.read_blob_for_sync(blob).await {
             return Some(bytes);
         }
         let mut changes = log.subscribe();
-        log.lock_replica().add_candidate(self.peer, *blob);
+        log.lock_replica()
+            .add_candidate(self.peer, *blob, is_closure);
         let _candidate = Candidate { log, blob };
-        if self.policy.is_urgent() {
+        if self.policy.is_urgent() || is_closure {
             log.lock_replica().downloads.expedite_blob(blob);
         }
         log.inner.driver_wakeup.notify_one();

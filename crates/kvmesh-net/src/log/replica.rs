@@ -18,9 +18,11 @@ use super::names::ReceiverBudget;
 use super::segments::Segments;
 
 /// The order of downloads: what requests insert comes before what only a rollback needs.
-const PUBLISHED_TEXT_RANK: u8 = 0;
-const OTHER_HEAD_RANK: u8 = 1;
-const HISTORY_RANK: u8 = 2;
+/// Holders withhold all of that from a box that lacks a closure.
+const CLOSURE_RANK: u8 = 0;
+const PUBLISHED_TEXT_RANK: u8 = 1;
+const OTHER_HEAD_RANK: u8 = 2;
+const HISTORY_RANK: u8 = 3;
 
 const MAX_REJECTION_COUNT: usize = 256;
 const MAX_RECOVERED_BLOB_COUNT: usize = 8;
@@ -368,13 +370,17 @@ impl Replica {
     }
 
     /// Downloads `blob` from `peer`, although no entry requires it yet.
-    pub fn add_candidate(&mut self, peer: NodeId, blob: BlobRef) {
+    pub fn add_candidate(&mut self, peer: NodeId, blob: BlobRef, is_closure: bool) {
         let candidate = self.candidates.entry(blob).or_default();
         candidate.pull_count += 1;
         if candidate.bytes.is_none() {
             let missing = MissingBlob {
                 blob,
-                rank: OTHER_HEAD_RANK,
+                rank: if is_closure {
+                    CLOSURE_RANK
+                } else {
+                    OTHER_HEAD_RANK
+                },
                 base: BaseChoice::None,
             };
             self.downloads.insert_blob(missing, get_time());

@@ -11,6 +11,8 @@ use kvmesh_platform::{Platform, Socket};
 use kvmesh_records::{Header, Record, RecordKey, Topic, Urgency, derive_slot};
 
 use super::*;
+use crate::cluster::create_key_pair;
+use crate::roster::sign_old_closure;
 
 const ROUND_TRIP_TIME: Duration = Duration::from_millis(140);
 const LINK_MBPS: f64 = 4.0;
@@ -61,7 +63,8 @@ async fn time_join(cluster: &Cluster, entries: &[Arc<Entry>], blobs: &[Bytes]) -
     let mut platform = cluster.network.start_node(MEMBER_COUNT);
     platform.socket = Arc::new(DelayedSocket(platform.clone()));
     let (start_time, wall_time) = (tokio::time::Instant::now(), std::time::Instant::now());
-    let mesh = (cluster.start_on_platform(&platform, MEMBER_COUNT, &cluster.invitation)).await;
+    let invitation = cluster.operator.create_invitation([4; 32]);
+    let mesh = (cluster.start_on_platform(&platform, MEMBER_COUNT, &invitation)).await;
     while !mesh.currency().is_current() {
         mesh.currency().wait_until_current().await;
         tokio::time::sleep(Duration::from_millis(50)).await;
@@ -122,28 +125,44 @@ fn measure_joins_by_log_length() {
     }
 }
 
+fn import_history(cluster: &Cluster) -> (Vec<Arc<Entry>>, Vec<Bytes>) {
+    let signer = cluster.operator.public_key();
+    let sign_version = |index: usize| {
+        let (name, version) = ((index / 9).to_string(), index as u64 % 9 + 1);
+        let header = Header {
+            key: RecordKey {
+                topic: Topic::Template,
+                signer,
+                slot: derive_slot(&name),
+            },
+            version,
+            urgency: Urgency::Immediate,
+        };
+        let text = Some(create_random_text(index as u64, 2000));
+        let body = encode(&(name, version, text, None::<String>, vec![signer]));
+        Record::sign(&signer, cluster.operator.key_pair(), header, body.into()).unwrap()
+    };
+    let mut records = Vec::from_iter((0..9 * TEMPLATE_COUNT).map(sign_version));
+    // A box gets no other blob until it has that of the closure.
+    let ids = Vec::from_iter((0..MEMBER_COUNT).map(|index| create_key_pair(index).public_key()));
+    records.push(sign_old_closure(cluster, cluster.invitation.id(), &ids, 2));
+    import_records(&signer, &records).unwrap()
+}
+
 #[test]
 fn new_box_gets_imported_entries_in_less_than_a_round_trip_each() {
-    run_simulation(async {
-        let cluster = start_building(1).await;
-        let signer = cluster.operator.public_key();
-        let sign_version = |index: usize| {
-            let (name, version) = ((index / 9).to_string(), index as u64 % 9 + 1);
-            let header = Header {
-                key: RecordKey {
-                    topic: Topic::Template,
-                    signer,
-                    slot: derive_slot(&name),
-                },
-                version,
-                urgency: Urgency::Immediate,
-            };
-            let text = Some(create_random_text(index as u64, 2000));
-            let body = encode(&(name, version, text, None::<String>, vec![signer]));
-            Record::sign(&signer, cluster.operator.key_pair(), header, body.into()).unwrap()
-        };
-        let records = Vec::from_iter((0..9 * TEMPLATE_COUNT).map(sign_version));
-        let (entries, blobs) = import_records(&signer, &records).unwrap();
+    run_with_seeds(async |seed| {
+        let cluster = start_building(seed).await;
+        let (entries, blobs) = import_history(&cluster);
+        // The closure's page is lost until the merge has asked for other texts.
+        let min_bytes = entries.last().unwrap().encoded().len();
+        let mut lost_count = 0;
+        cluster.network.set_packet_filter(move |packet| {
+            let is_closure = packet.destination == MEMBER_COUNT
+                && (min_bytes..min_bytes + 60).contains(&packet.payload.len());
+            lost_count += usize::from(is_closure);
+            !is_closure || lost_count > 5
+        });
         let (time_s, _) = time_join(&cluster, &entries, &blobs).await;
         let serial_time_s = entries.len() as f64 * ROUND_TRIP_TIME.as_secs_f64();
         assert!(time_s < serial_time_s / 4.0, "time_s is {time_s}");
