@@ -1,6 +1,6 @@
 //! Names a text for the building, and withdraws it.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use kvmesh_log::names::{NameCommand, NameError, NamedTemplate};
@@ -43,6 +43,8 @@ pub struct SavedCommand {
     /// That of `name`, unless it was only a file.
     entry: Option<Arc<Entry>>,
     write_error: Option<std::io::Error>,
+    /// Identifies the command once it is signed.
+    token: Option<Arc<()>>,
 }
 
 impl Names {
@@ -123,6 +125,9 @@ impl Names {
 
     async fn append_command(&self, command: &mut SavedCommand) -> Result<(), NameError> {
         let mut budget = self.lock_budget().await;
+        if self.has_later_command(command) {
+            return Ok(());
+        }
         let members = self.log().directory().list_members();
         let local_id = self.log().local_id();
         // This box may have the list of its kept names without its revocation.
@@ -155,6 +160,7 @@ impl Names {
                 self.append_change(&change, command).await?;
             }
         }
+        self.record_latest_command(command);
         let mut write_result = budget.save(&*self.platform().disk).await;
         if let Some(former_name) = former_name {
             let end_tag = |signer: NameCommand| signer.sign_tagged(former_name.tag, None);
@@ -170,6 +176,23 @@ impl Names {
         }
         self.read_headers().await;
         Ok(())
+    }
+
+    /// Whether this box has signed another command for the name of `command` since that one. The
+    /// register cannot tell, because a checkpoint of another disk may have deleted both.
+    fn has_later_command(&self, command: &SavedCommand) -> bool {
+        command.token.as_ref().is_some_and(|token| {
+            let latest_commands = self.0.latest_commands.lock();
+            let latest_token = latest_commands.get(&command.name).and_then(Weak::upgrade);
+            latest_token.is_none_or(|latest_token| !Arc::ptr_eq(&latest_token, token))
+        })
+    }
+
+    fn record_latest_command(&self, command: &mut SavedCommand) {
+        let token = Arc::downgrade(command.token.get_or_insert_default());
+        let mut latest_commands = self.0.latest_commands.lock();
+        latest_commands.retain(|_, token| token.strong_count() > 0);
+        latest_commands.insert(command.name.clone(), token);
     }
 
     async fn append_change(
@@ -240,6 +263,7 @@ impl SavedCommand {
             entry_ids: Vec::new(),
             entry: None,
             write_error: None,
+            token: None,
         }
     }
 }

@@ -9,7 +9,7 @@ mod listing;
 mod republication;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_log::BlobRef;
@@ -41,6 +41,8 @@ struct Inner {
     former_names: Mutex<BTreeMap<String, FormerName>>,
     /// Held from the signing of an entry until it is on flash. `None` until the first command.
     budget: tokio::sync::Mutex<Option<budget::AuthorBudget>>,
+    /// By name, the token of the command that was signed last, while that waits.
+    latest_commands: Mutex<BTreeMap<String, Weak<()>>>,
 }
 
 impl Names {
@@ -51,12 +53,13 @@ impl Names {
             headers: Mutex::default(),
             former_names: Mutex::default(),
             budget: Default::default(),
+            latest_commands: Mutex::default(),
         }))
     }
 
     /// Reads the stored names, and starts the tasks that follow their changes.
     pub(crate) async fn start(&self, former_key_source: FormerKeySource) {
-        self.load_former_names(former_key_source).await;
+        self.load_former_names(former_key_source.clone()).await;
         self.start_listing().await;
     }
 

@@ -208,3 +208,45 @@ fn unconfirmed_text_spreads_after_a_restart() {
         wait_for_entries(&cluster, 1).await;
     });
 }
+
+#[test]
+fn last_of_several_waiting_commands_wins_on_a_restored_card_without_a_clock() {
+    for (command_count, expected_texts) in [(2, &[][..]), (3, &["soup"])] {
+        crate::cluster::run_with_seeds(async |seed| {
+            let config = LinkConfig {
+                seed,
+                ..LinkConfig::flat(5)
+            };
+            let mut cluster = Cluster::start(config, 5).await;
+            cluster.publish_template(0, "first").await.unwrap();
+            sleep_seconds(60).await;
+            let files = cluster.network.get_disk(0).copy_files("");
+            let names = cluster.meshes[0].names();
+            // Their checkpoint ends all entries with the versions that the backup signs.
+            for index in 0..110 {
+                let text = index.to_string();
+                let template = names.name_template("draft", &text, 0).await.unwrap();
+                names.withdraw_template(template.name(), 0).await.unwrap();
+            }
+            restore_isolated_box(&mut cluster, &files).await;
+            let names = cluster.meshes[0].names();
+            let template = NamedTemplate::new("recipes", "soup").unwrap();
+            let run_command = async |index: usize| match index % 2 {
+                0 => (names.name_template("recipes", "soup", 0).await).map(drop),
+                _ => names.withdraw_template(template.name(), 0).await,
+            };
+            let mut commands = Vec::new();
+            for index in 0..command_count {
+                let mut command = Box::pin(run_command(index));
+                let duration = std::time::Duration::from_secs(12);
+                assert!(tokio::time::timeout(duration, &mut command).await.is_err());
+                commands.push(command);
+            }
+            cluster.network.apply_fault(&LinkFault::Heal);
+            for command in commands.into_iter().rev() {
+                command.await.unwrap();
+            }
+            assert_texts_after_heal(&cluster, expected_texts).await;
+        });
+    }
+}
