@@ -8,4 +8,4 @@
 
 **Test.** `name_returns_although_boxes_enrol_twice_during_a_key_replacement` failed without the fix.
 
-**Limit.** If two copies of one card enrol, the second still needs `template name`, because the first may have withdrawn the name without a record.
+**Limit, since [fixed](../names-across-key-replacement.md).** If two copies of one card enrolled, the second needed `template name` (`second_copy_of_a_card_offers_the_names_that_the_first_has_not_withdrawn`).

@@ -124,11 +124,17 @@ pub fn has_tagged_entry(register: &Register, author: NodeId, tag: u32) -> bool {
     })
 }
 
-/// Whether `author` has ended `name`, which was a file with `tag`.
+/// Whether `author` has ended `name`, which was a file with `tag`, or has forgotten whether it has.
 pub fn has_withdrawal(register: &Register, author: NodeId, name: &str, tag: u32) -> bool {
     let name = NameHash::compute(name);
     match register.get_effective(&Key::Name { author, name }) {
         Some(entry) => entry.body().value == Value::Removed,
-        None => has_tagged_entry(register, author, tag),
+        None => {
+            let mut checkpoints = register.list_entries(&Key::NameCheckpoint(author)).iter();
+            has_tagged_entry(register, author, tag)
+                || checkpoints.any(|entry| {
+                    matches!(&entry.body().value, Value::NameCheckpoint(list) if list.min_version > 0)
+                })
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kvmesh_core::codec::{decode_prefix, encode};
 use kvmesh_core::digest::Digest;
-use kvmesh_core::identity::NodeId;
+use kvmesh_core::identity::{NodeId, Signature};
 use serde::{Deserialize, Serialize};
 
 use super::listing::{IdRange, ItemId, Listing};
@@ -83,6 +83,21 @@ pub enum Request {
     /// Makes the receiver a voter, once it has stored the sender's whole log. The response is a
     /// [`StoreStatus`].
     MarkVoter(Summary),
+    /// The response is `Bytes`: one page, from `offset`, of an encoded `Option` of a naming and its
+    /// blob. Boxes of 0.8.0 do not respond.
+    GetFormerNaming(FormerNamingRequest),
+}
+
+/// Asks for a naming that the sender has signed in the mesh of a former operator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FormerNamingRequest {
+    /// The sender's ID in that mesh.
+    pub author: NodeId,
+    /// The sender's former IDs, newest first, each with its signature of the next.
+    pub signatures: Vec<(NodeId, Signature)>,
+    /// The tags of the namings to skip.
+    pub known_tags: Vec<u32>,
+    pub offset: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -93,6 +93,11 @@ impl Log {
                     let task = self.clone().answer_store(ids, blobless_ids, responder);
                     spawn(Box::pin(task));
                 }
+                Request::GetFormerNaming(request) => {
+                    spawn(Box::pin(
+                        self.clone().send_former_naming(peer, request, responder),
+                    ));
+                }
                 Request::MarkVoter(summary) => {
                     spawn(Box::pin(
                         self.clone().answer_mark_voter(peer, summary, responder),

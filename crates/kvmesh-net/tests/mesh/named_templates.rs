@@ -2,6 +2,7 @@
 
 mod disjoint_quorums;
 mod former_names;
+mod key_replacement;
 mod limits;
 mod old_disks;
 mod two_disks;

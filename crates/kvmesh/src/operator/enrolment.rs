@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use kvmesh_core::identity::{KeyPair, PublicKey};
-use kvmesh_net::log::names::{FormerName, StoredNames};
+use kvmesh_net::log::names::{FormerName, NamedTemplate, StoredNames};
 use kvmesh_net::mesh::{Credentials, SEED_MEMBERS_PATH, load_view};
 use kvmesh_platform::os::{OsDisk, open_disk};
 use kvmesh_platform::{Disk, commit_file, read_optional_file};
@@ -250,14 +250,25 @@ async fn export_named_templates(
     names.save_former_key(disk, &credentials, new_id).await?;
     if has_new_operator {
         names.save_former_names(disk).await?;
+        let kept_templates = names.read_kept_names(disk).await;
+        for template in &kept_templates {
+            export_template(disk, template).await?;
+        }
+        if !kept_templates.is_empty() {
+            let _ = writeln!(
+                io::stderr(),
+                "warning: {} has the texts of {} names whose boxes have left; if one does not return, run `kvmesh template name` with its file",
+                data_directory.join(FORMER_NAMES_DIRECTORY).display(),
+                kept_templates.len()
+            );
+        }
     }
     for template in names
         .own_names
         .iter()
         .filter_map(FormerName::decode_template)
     {
-        let path = format!("{FORMER_NAMES_DIRECTORY}/{}.txt", template.name());
-        commit_file(disk, &path, vec![template.text().to_string().into()]).await?;
+        let path = export_template(disk, &template).await?;
         let title = template.name().split(':').next().unwrap_or_default();
         let condition = match has_new_operator {
             true => "if the box has moved to another building",
@@ -272,6 +283,13 @@ async fn export_named_templates(
         );
     }
     Ok(())
+}
+
+/// Returns the path of the text's file.
+async fn export_template(disk: &dyn Disk, template: &NamedTemplate) -> io::Result<String> {
+    let path = format!("{FORMER_NAMES_DIRECTORY}/{}.txt", template.name());
+    commit_file(disk, &path, vec![template.text().to_string().into()]).await?;
+    Ok(path)
 }
 
 /// Returns `None` if no intact file names the box's operator.

@@ -2,29 +2,37 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use kvmesh_core::identity::NodeId;
+use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_log::legacy::import_records;
-use kvmesh_log::legacy::names::{encode_body, hash_naming};
+use kvmesh_log::legacy::names::hash_naming;
 use kvmesh_log::names::{
     NameCommand, NamedTemplate, has_tagged_entry, is_name_removed, list_author_namings,
+    list_namings,
 };
 use kvmesh_log::roster::list_closures;
-use kvmesh_log::{BlobRef, NameHash, Register};
+use kvmesh_log::{BlobRef, Entry, Key, NameHash, Register};
 use kvmesh_platform::{Disk, read_optional_file};
 use kvmesh_records::{Credentials, RecordSet, Storage, format_segment_path};
 
+use super::former_log::{NamingCopy, OwnLog};
 use super::{FormerKeys, FormerName};
 use crate::log::persistence::format_blob_path;
 use crate::log::{StoredLog, segments};
 
 pub struct StoredNames {
-    /// Those that the box offers under its current key.
+    /// Those that the box offers under its current key, or that have outlasted one of its former keys.
     pub own_names: Vec<FormerName>,
     /// The names of files that the log has replaced or ended.
     obsolete_file_names: Vec<String>,
+    /// One for each of those keys.
+    own_logs: Vec<OwnLog>,
+    operator: PublicKey,
     register: Register,
+    /// Those that have no file.
+    blobs: BTreeMap<BlobRef, Bytes>,
     member_ids: BTreeSet<NodeId>,
 }
 
@@ -85,35 +93,135 @@ impl StoredNames {
             .into_iter()
             .map(|blob| (BlobRef::compute(&blob), blob))
             .collect();
-        let mut own_names = Vec::new();
-        for naming in list_author_namings(&register, author) {
-            let blob = naming.blob().expect("a naming has a text");
-            let content = match blobs.get(&blob) {
-                Some(content) => Some(content.clone()),
-                None => read_optional_file(disk, &format_blob_path(&blob)).await?,
-            };
-            let template =
-                content.and_then(|content| NamedTemplate::decode(&operator, naming, &content));
-            let Some(template) = template else {
+        let mut names = Self {
+            own_names: Vec::new(),
+            obsolete_file_names,
+            own_logs: Vec::new(),
+            operator,
+            register,
+            blobs,
+            member_ids,
+        };
+        let former_keys = FormerKeys::load(disk).await?;
+        let former_ids = former_keys.get_signatures().iter().map(|(id, _)| *id);
+        // An interrupted enrolment has added `author`.
+        let former_ids = former_ids.filter(|id| *id != author && names.has_author(*id));
+        for id in Vec::from_iter([author].into_iter().chain(former_ids)) {
+            names.add_own_names(disk, id).await?;
+        }
+        Ok(names)
+    }
+
+    /// Whether the names of `id` are in effect. A revocation of 0.7.0 has ended them without a list.
+    fn has_author(&self, id: NodeId) -> bool {
+        let mut entries = self.register.list_author_entries(id).into_iter();
+        self.member_ids.contains(&id)
+            || self.register.get_effective(&Key::KeptNames(id)).is_some()
+            || entries.any(|entry| !entry.is_imported())
+    }
+
+    fn is_removed(&self, naming: &Entry) -> bool {
+        let name: Option<NameHash> = naming.body().key.get_name_hash();
+        name.is_some_and(|name| is_name_removed(&self.register, name))
+    }
+
+    /// Returns the blob of `naming` and its content, unless it is damaged or missing.
+    async fn read_text(
+        &self,
+        disk: &dyn Disk,
+        naming: &Entry,
+    ) -> io::Result<Option<(Bytes, NamedTemplate)>> {
+        let blob = naming.blob().expect("a naming has a text");
+        let content = match self.blobs.get(&blob) {
+            Some(content) => Some(content.clone()),
+            None => read_optional_file(disk, &format_blob_path(&blob)).await?,
+        };
+        Ok(content.and_then(|content| {
+            let template = NamedTemplate::decode(&self.operator, naming, &content)?;
+            Some((content, template))
+        }))
+    }
+
+    async fn add_own_names(&mut self, disk: &dyn Disk, author: NodeId) -> io::Result<()> {
+        let mut missing_tags = Vec::new();
+        for naming in list_author_namings(&self.register, author) {
+            if self.is_removed(naming) {
+                continue;
+            }
+            let Some((_, template)) = self.read_text(disk, naming).await? else {
                 tracing::warn!("the text of a named template is damaged or missing");
+                missing_tags.push(hash_naming(naming));
                 continue;
             };
-            if !is_name_removed(&register, NameHash::compute(template.name())) {
-                own_names.push(FormerName {
-                    name: template.name().to_owned(),
-                    body: encode_body(&template),
-                    tag: hash_naming(naming),
-                    author,
-                    former_member_ids: member_ids.clone(),
-                });
+            if (self.own_names.iter()).all(|other| other.name != template.name()) {
+                let former = FormerName::new(naming, &template, &self.member_ids);
+                self.own_names.push(former);
             }
         }
-        Ok(Self {
-            own_names,
-            obsolete_file_names,
-            register,
-            member_ids,
-        })
+        let mut entries = self.register.list_author_entries(author);
+        let names = entries
+            .iter()
+            .filter_map(|entry| entry.body().key.get_name_hash());
+        let keys = BTreeSet::from_iter(names.map(Key::Template).chain([Key::KeptNames(author)]));
+        entries.extend(keys.iter().flat_map(|key| self.register.list_heads(key)));
+        self.own_logs.push(OwnLog {
+            operator: self.operator,
+            author,
+            member_ids: self.member_ids.clone(),
+            entries: Vec::from_iter(entries.iter().map(|entry| entry.encoded().clone())),
+            missing_tags,
+        });
+        Ok(())
+    }
+
+    /// Returns the namings in effect of the other boxes, each with its author.
+    fn list_other_namings(&self) -> Vec<(NodeId, &Arc<Entry>)> {
+        let namings = list_namings(&self.register).into_iter();
+        let namings = namings.filter_map(|naming| Some((naming.body().key.get_author()?, naming)));
+        namings
+            .filter(|(author, naming)| {
+                self.own_logs.iter().all(|log| log.author != *author)
+                    && self.has_author(*author)
+                    && !self.is_removed(naming)
+            })
+            .collect()
+    }
+
+    /// Returns the names of the boxes that have left. Those that do not return have no other author.
+    pub async fn read_kept_names(&self, disk: &dyn Disk) -> Vec<NamedTemplate> {
+        let mut templates = Vec::new();
+        for (author, naming) in self.list_other_namings() {
+            // Every box has these texts, so an unreadable one must not prevent the enrolment.
+            if !self.member_ids.contains(&author)
+                && let Ok(Some((_, template))) = self.read_text(disk, naming).await
+            {
+                templates.push(template);
+            }
+        }
+        templates
+    }
+
+    async fn save_copies(&self, disk: &dyn Disk) -> io::Result<()> {
+        let mut namings_by_path = BTreeMap::<_, Vec<_>>::new();
+        for (author, naming) in self.list_other_namings() {
+            let namings = namings_by_path.entry(NamingCopy::format_path(author));
+            namings.or_default().push((author, naming));
+        }
+        for (path, namings) in namings_by_path {
+            let mut copies = Vec::new();
+            for (author, naming) in namings {
+                if let Ok(Some((blob, _))) = self.read_text(disk, naming).await {
+                    copies.push(NamingCopy {
+                        author,
+                        tag: hash_naming(naming),
+                        encoded_entry: naming.encoded().clone(),
+                        blob,
+                    });
+                }
+            }
+            NamingCopy::extend_file(disk, &path, copies).await?;
+        }
+        Ok(())
     }
 
     /// Adds the key of `credentials`, which the key with `new_id` is about to replace, to the
@@ -129,8 +237,12 @@ impl StoredNames {
             .await
     }
 
-    /// Keeps the box's names for a mesh of another operator.
+    /// Keeps the box's names for a mesh of another operator, and a copy of the other boxes' names.
     pub async fn save_former_names(&self, disk: &dyn Disk) -> io::Result<()> {
+        OwnLog::save_all(disk, &self.own_logs).await?;
+        if let Err(error) = self.save_copies(disk).await {
+            tracing::warn!(%error, "cannot keep copies of the other boxes' named templates");
+        }
         for former in &self.own_names {
             former.save(disk).await?;
         }

@@ -6,7 +6,7 @@ use std::io;
 
 use kvmesh_core::identity::{KeyPair, NodeId, Signature};
 use kvmesh_log::legacy::names::hash_ended_namings;
-use kvmesh_log::{Key, NameHash, Register, Value};
+use kvmesh_log::{Entry, Key, NameHash, Register, Value};
 use kvmesh_platform::{Disk, HeaderOrder, StateFile};
 use kvmesh_records::derive_slot;
 use serde::{Deserialize, Serialize};
@@ -24,13 +24,16 @@ const MAX_KEY_COUNT: usize = 4;
 const MAX_REMOVED_NAME_COUNT: usize = 256;
 /// Each box selects other ones, so a majority of the building covers them all.
 const MAX_WITHDRAWN_NAME_COUNT: usize = 64;
+/// Of a version in [`append_version`]. The other 16 bits tell it from a hash.
+const MAX_VERSION: u64 = (1 << 48) - 1;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct FormerKeys {
     /// Newest first. Each key has signed the ID that replaced it.
     signatures: Vec<(NodeId, Signature)>,
     /// Of the names that a former operator has removed. Their authors may have been off since.
-    /// Those of withdrawn namings follow, because an author's disk may be a backup.
+    /// Those of withdrawn namings follow, because an author's disk may be a backup. See also
+    /// [`append_version`].
     removed_name_hashes: Vec<u32>,
 }
 
@@ -49,26 +52,46 @@ fn hash_withdrawal(name: NameHash, author: NodeId) -> u32 {
 }
 
 /// Stands for every name of `author` without a [`hash_name_in_effect`], because its checkpoint has
-/// replaced its older withdrawals.
+/// replaced its older withdrawals, or the operator has kept none of its names.
 fn hash_checkpoint(author: NodeId) -> u32 {
     derive_slot(&("checkpoint", author)) as u32
+}
+
+/// Returns 0 for an imported entry, which precedes all of its author's others.
+pub(super) fn get_clock_version(entry: &Entry) -> u64 {
+    match entry.is_imported() {
+        true => 0,
+        false => entry.body().version.min(MAX_VERSION),
+    }
+}
+
+/// Returns `hash`, followed by two words with the `version` of its entry, because that has ended no
+/// later naming. Boxes of 0.8.0 take those words for hashes of other names.
+fn append_version(hash: u32, version: u64) -> Vec<u32> {
+    vec![hash, hash << 16 | (version >> 32) as u32, version as u32]
 }
 
 /// Returns the hashes of the withdrawn names of `author`, and of its ended namings whose names are
 /// unknown. Those of its names in effect precede the latter, even in a truncated list, because it may
 /// have named such a text again.
-fn hash_namings(register: &Register, author: NodeId) -> Vec<u32> {
-    let entries = register.list_author_entries(author).into_iter();
-    let checkpoint = register.get_effective(&Key::NameCheckpoint(author));
-    let ended_hashes: Vec<_> = entries
+fn hash_namings(register: &Register, author: NodeId) -> Vec<Vec<u32>> {
+    let entries = register.list_author_entries(author);
+    if entries.is_empty() && register.has_final_list(author) {
+        return vec![append_version(hash_checkpoint(author), MAX_VERSION)];
+    }
+    let checkpoints = register.list_entries(&Key::NameCheckpoint(author)).iter();
+    let checkpoint_version = checkpoints.map(|entry| get_clock_version(entry)).max();
+    let ended_hashes: Vec<_> = (entries.into_iter())
         .flat_map(|entry| hash_ended_namings(entry))
-        .chain(checkpoint.map(|_| hash_checkpoint(author)))
+        .map(|hash| vec![hash])
+        .chain(checkpoint_version.map(|version| append_version(hash_checkpoint(author), version)))
         .collect();
     let hash_name = |key: &Key| {
         let (name, entry) = (key.get_name_hash()?, register.get_effective(key)?);
         match entry.body().value {
-            Value::Removed => (!entry.is_imported()).then(|| hash_withdrawal(name, author)),
-            _ => (!ended_hashes.is_empty()).then(|| hash_name_in_effect(name, author)),
+            Value::Removed => (!entry.is_imported())
+                .then(|| append_version(hash_withdrawal(name, author), get_clock_version(entry))),
+            _ => (!ended_hashes.is_empty()).then(|| vec![hash_name_in_effect(name, author)]),
         }
     };
     let keys = register.iter_keys(Key::get_name_range(author));
@@ -111,16 +134,36 @@ impl FormerKeys {
                 keys.removed_name_hashes.insert(0, hash);
             }
         }
-        let mut authors = Vec::from_iter(member_ids.iter().copied());
-        authors.sort_by_cached_key(|id| derive_slot(&(id, former_id)));
-        let hashes: Vec<_> = (authors.into_iter())
+        let mut authors = register.list_authors_with_lists();
+        authors.retain(|id| !member_ids.contains(id));
+        authors.extend(member_ids);
+        // Another copy of this disk may be older, and must find the withdrawals of this one.
+        authors.sort_by_cached_key(|id| (*id != former_id, derive_slot(&(id, former_id))));
+        let list = &mut keys.removed_name_hashes;
+        let items: Vec<_> = (authors.into_iter())
             .flat_map(|author| hash_namings(register, author))
-            .filter(|hash| !keys.removed_name_hashes.contains(hash))
+            .filter(|item| !list.windows(item.len()).any(|other| other == item))
             .take(MAX_WITHDRAWN_NAME_COUNT)
             .collect();
-        keys.removed_name_hashes.extend(hashes);
+        for item in items {
+            if list.len() + item.len() > MAX_REMOVED_NAME_COUNT {
+                break;
+            }
+            list.extend(item);
+        }
         keys.removed_name_hashes.truncate(MAX_REMOVED_NAME_COUNT);
         FILE.save(disk, &keys).await
+    }
+
+    pub(super) fn from_signatures(signatures: Vec<(NodeId, Signature)>) -> Self {
+        Self {
+            signatures,
+            ..Self::default()
+        }
+    }
+
+    pub(super) fn get_signatures(&self) -> &[(NodeId, Signature)] {
+        &self.signatures
     }
 
     pub fn is_empty(&self) -> bool {
@@ -135,6 +178,16 @@ impl FormerKeys {
     /// Whether these keys of the box `member_id` show a removal or withdrawal of `former` in its mesh
     /// or a later one.
     pub fn shows_removal(&self, member_id: NodeId, former: &FormerName) -> bool {
+        self.shows_later_removal(member_id, former, 0)
+    }
+
+    /// Like [`Self::shows_removal`], but ignores the author's entries that precede `version`.
+    pub(super) fn shows_later_removal(
+        &self,
+        member_id: NodeId,
+        former: &FormerName,
+        version: u64,
+    ) -> bool {
         let ids = Vec::from_iter(self.iter_former_ids(member_id, false));
         let is_former_member = |id: &NodeId| former.former_member_ids.contains(id);
         let Some(index) = ids.iter().rposition(is_former_member) else {
@@ -143,6 +196,7 @@ impl FormerKeys {
         let (name, author) = (&former.name, former.author);
         let name_hash = NameHash::compute(name);
         let is_listed = |hash: u32| self.removed_name_hashes.contains(&hash);
+        let is_later = |hash| self.find_version(hash) >= Some(version);
         let is_in_effect = is_listed(hash_name_in_effect(name_hash, author))
             || is_listed(hash_name_in_effect(name, author));
         let is_removed_in = |id: &NodeId| {
@@ -151,8 +205,22 @@ impl FormerKeys {
         ids[..=index].iter().any(is_removed_in)
             // The first builds of 0.7.0 hashed the name alone.
             || is_listed(derive_slot(name) as u32)
-            || is_listed(hash_withdrawal(name_hash, author))
-            || (!is_in_effect && (is_listed(former.tag) || is_listed(hash_checkpoint(author))))
+            || is_later(hash_withdrawal(name_hash, author))
+            || (!is_in_effect && (is_listed(former.tag) || is_later(hash_checkpoint(author))))
+    }
+
+    /// Returns the highest version that follows `hash`. Boxes of 0.8.0 have published none, which
+    /// counts as the highest possible one.
+    fn find_version(&self, hash: u32) -> Option<u64> {
+        let hashes = &self.removed_name_hashes;
+        let indices = (0..hashes.len()).filter(|index| hashes[*index] == hash);
+        let versions = indices.map(|index| match hashes[index + 1..] {
+            [high, low, ..] if high >> 16 == hash & 0xffff => {
+                Some(u64::from(high & 0xffff) << 32 | u64::from(low))
+            }
+            _ => None,
+        });
+        Some(versions.max()?.unwrap_or(MAX_VERSION))
     }
 
     /// Whether these keys prove that the box `member_id` had the ID `former_id`.

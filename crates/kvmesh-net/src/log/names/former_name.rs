@@ -10,7 +10,8 @@ use std::io;
 use bytes::Bytes;
 use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::NodeId;
-use kvmesh_log::legacy::names::decode_body;
+use kvmesh_log::Entry;
+use kvmesh_log::legacy::names::{decode_body, encode_body, hash_naming};
 use kvmesh_log::names::NamedTemplate;
 use kvmesh_platform::{Disk, HeaderOrder, StateFile, TEMPORARY_SUFFIX};
 use serde::{Deserialize, Serialize};
@@ -33,7 +34,7 @@ pub struct FormerName {
     pub former_member_ids: BTreeSet<NodeId>,
 }
 
-fn describe_file(path: &str) -> StateFile<'_> {
+pub(super) fn describe_file(path: &str) -> StateFile<'_> {
     StateFile {
         path,
         header_order: HeaderOrder::ChecksumFirst,
@@ -47,6 +48,21 @@ fn format_path(name: &str) -> String {
 }
 
 impl FormerName {
+    /// `naming` is the entry of `template` in the mesh of `member_ids`.
+    pub(super) fn new(
+        naming: &Entry,
+        template: &NamedTemplate,
+        member_ids: &BTreeSet<NodeId>,
+    ) -> Self {
+        Self {
+            name: template.name().to_owned(),
+            body: encode_body(template),
+            tag: hash_naming(naming),
+            author: (naming.body().key.get_author()).expect("a naming has an author"),
+            former_member_ids: member_ids.clone(),
+        }
+    }
+
     /// Returns the readable names, and the first error.
     pub async fn load_all(disk: &dyn Disk) -> (Vec<Self>, io::Result<()>) {
         let (mut names, mut files) = (Vec::new(), Vec::new());

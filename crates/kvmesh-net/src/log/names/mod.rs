@@ -4,8 +4,10 @@ mod budget;
 mod commands;
 mod enrolment;
 mod former_keys;
+mod former_log;
 mod former_name;
 mod listing;
+mod recovery;
 mod republication;
 
 use std::collections::BTreeMap;
@@ -60,6 +62,7 @@ impl Names {
     /// Reads the stored names, and starts the tasks that follow their changes.
     pub(crate) async fn start(&self, former_key_source: FormerKeySource) {
         self.load_former_names(former_key_source.clone()).await;
+        (self.platform()).spawn(self.clone().recover_former_names(former_key_source));
         self.start_listing().await;
     }
 

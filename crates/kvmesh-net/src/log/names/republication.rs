@@ -12,7 +12,8 @@ use rand::RngExt;
 use tokio::time::sleep;
 
 use super::commands::READ_TIMEOUT;
-use super::former_keys::is_same_building;
+use super::former_keys::{get_clock_version, is_same_building};
+use super::former_log::OwnLog;
 use super::{FormerKeySource, FormerKeys, FormerName, Names};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -98,9 +99,13 @@ impl Names {
     async fn run_republication(self, name: String, key_source: FormerKeySource) {
         let disk = &*self.platform().disk;
         let own_keys = retry_until_success("read the former keys", || FormerKeys::load(disk)).await;
+        let logs = retry_until_success("read the former entries", || OwnLog::load_all(disk)).await;
         let get_former_name = || self.0.former_names.lock().get(&name).cloned();
         while let Some(former) = get_former_name() {
-            let is_outdated = || self.is_outdated(&former, &own_keys, &key_source);
+            // An enrolment of 0.8.0 has saved no version, so any evidence counts against its names.
+            let naming = logs.iter().find_map(|log| log.find_naming(former.tag));
+            let version = naming.map_or(0, |naming| get_clock_version(&naming));
+            let is_outdated = || self.is_outdated(&former, version, &own_keys, &key_source);
             let result = if former.author == self.log().local_id()
                 || former.body.is_empty()
                 || self.is_in_log(&former)
@@ -136,25 +141,25 @@ impl Names {
         self.log().read_quorum(READ_TIMEOUT, false).await.is_ok()
     }
 
-    /// Whether `former` was removed, or may have been withdrawn under another ID.
+    /// Whether `former`, whose naming had `version`, was removed or withdrawn, also under another ID.
     fn is_outdated(
         &self,
         former: &FormerName,
+        version: u64,
         own_keys: &FormerKeys,
         key_source: &FormerKeySource,
     ) -> bool {
         let may_have_withdrawn = |id, keys: &FormerKeys| {
-            if !own_keys.contains_id(&id) {
-                // Another copy of the author's disk has enrolled.
-                return keys.proves_former_id(id, former.author);
-            }
-            self.log()
-                .read(|register| has_withdrawal(register, id, &former.name, former.tag))
+            // The member is this box before an enrolment, or another copy of the author's disk.
+            (own_keys.contains_id(&id) || keys.proves_former_id(id, former.author))
+                && (self.log())
+                    .read(|register| has_withdrawal(register, id, &former.name, former.tag))
         };
         !former.former_member_ids.is_empty()
             && key_source().iter().any(|(id, keys)| {
                 *id != self.log().local_id()
-                    && (keys.shows_removal(*id, former) || may_have_withdrawn(*id, keys))
+                    && (keys.shows_later_removal(*id, former, version)
+                        || may_have_withdrawn(*id, keys))
             })
     }
 
