@@ -23,10 +23,24 @@ Both trackers have no I/O. `currency/histories.rs` checks the first after every 
 - **A timer** (`4d253ca6`, reverted) waited 58 s for a first entry. No timer tells blank cards from a new building, and the longer reads failed five simulated tests. Those pass with rule 1, which changes no packet before the first set.
 - **A majority of the listed members without a set** fails for blank cards, which list only each other.
 - **Confirming no name without a set** would leave residents without names until the operator's first command.
-- **A set in every test cluster** would have removed the tests' coverage of buildings without one. Only the 22 tests that failed changed.
+- **A set in every test cluster** would have removed the tests' coverage of buildings without one. Only the tests that failed changed.
 - **Replacing a dead member of three before each change** would keep such changes confirmed, but every edit would then take the handover's risk below. Only `quorum update` and a closure take it. The guide's test showed that a closure must, because it admits the successor of a dead box.
 - **Two more boxes in every read** would also cover the non-members that return with a former set. It was not built, because 600 readers would discover paths to them after a power cut.
 - **Deleting an unread segment after a read** would lose a last copy to a transient error.
+
+## The wait after a power cut
+
+600 simulated boxes, `--routing hwmp` and SmolLM2's profile, in the two minutes after the power returns. No run had a violation.
+
+| Workload, seed | TTFT p50 / p90 / max (s): 0.8.0 | With these fixes | p90 of the wait for the read (s) |
+| --- | --- | --- | --- |
+| `power-cut`, 101 | 0.63 / 3.1 / 18 | 0.61 / 4.2 / 17 | 2.4, now 2.2 |
+| `staggered_power_cut`, 1 | 0.33 / 2.9 / 18 | 0.34 / 5.1 / 22 | 2.6, now 4.6 |
+| The same, 2 | 0.49 / 10.8 / 27 | 0.49 / 11.3 / 30 | 10.0, now 10.5 |
+| The same, 3 | 0.31 / 5.5 / 23 | 0.33 / 7.0 / 28 | 5.1, now 6.5 |
+
+The median is unchanged. The p90 is 0.5 to 2.2 s higher in all four pairs, which is more than a tenth in three. Seeds differ by more than that, and each p90 rests on about 13 prompts.
+The cause was not found, and the build had other fixes too. The only new packets of these fixes after a power cut are the members' requests to two other boxes, so first compare more seeds with `WITNESS_COUNT` at 0.
 
 ## What remains
 
