@@ -80,7 +80,8 @@ struct Download {
     rank: u8,
     base: BaseChoice,
     start_time: Instant,
-    offer_time: Instant,
+    /// `None` until this box learns of an offer. Its own start is none.
+    offer_time: Option<Instant>,
     /// When a peer that may lack the blob is next asked for it.
     guess_time: Instant,
     is_expedited: bool,
@@ -92,6 +93,11 @@ struct Download {
 }
 
 impl Download {
+    fn get_offer_or_start_time(&self) -> Instant {
+        self.start_time
+            .max(self.offer_time.unwrap_or(self.start_time))
+    }
+
     /// Those whose turn it is. A nearby holder gets two turns before a distant one gets its first.
     fn iter_best_holders(
         &self,
@@ -208,7 +214,9 @@ impl BlobDownloads {
 
     /// The last time at which a box had the missing `blob`, or at which it began to be missing.
     pub fn get_offer_time(&self, blob: &BlobRef) -> Option<Instant> {
-        self.downloads.get(blob).map(|download| download.offer_time)
+        self.downloads
+            .get(blob)
+            .map(Download::get_offer_or_start_time)
     }
 
     pub fn insert_blob(&mut self, missing: MissingBlob, now: Instant) {
@@ -218,7 +226,7 @@ impl BlobDownloads {
             rank: missing.rank,
             base: missing.base,
             start_time: now,
-            offer_time: now,
+            offer_time: None,
             is_expedited: false,
             holders: Vec::new(),
             is_exclusive: false,
@@ -283,11 +291,13 @@ impl BlobDownloads {
             self.informed_peers.insert(peer);
         }
         let mut downloads: Vec<_> = self.downloads.values().collect();
-        downloads.sort_by_key(|download| (download.rank, now - download.offer_time));
+        downloads.sort_by_key(|download| (download.rank, now - download.get_offer_or_start_time()));
         let create_notice = |download: &Download| BlobNotice {
             blob_id: download.id,
             // The second above the rounding covers the transit.
-            offer_age_s: ((now - download.offer_time).as_secs() + 2).min(u16::MAX.into()) as u16,
+            offer_age_s: download.offer_time.map_or(u16::MAX, |time| {
+                ((now - time).as_secs() + 2).min(u16::MAX.into()) as u16
+            }),
         };
         let notices = downloads.into_iter().map(create_notice);
         Summary {
@@ -312,12 +322,10 @@ impl BlobDownloads {
             if let Some(notice) = notices.find(|notice| notice.blob_id == download.id) {
                 download.holders.retain(|holder| holder.peer != peer);
                 let offer_time = now.checked_sub(Duration::from_secs(notice.offer_age_s.into()));
-                download.offer_time = download
-                    .offer_time
-                    .max(offer_time.unwrap_or(download.offer_time));
+                download.offer_time = download.offer_time.max(offer_time);
             } else if has_entry(blob) {
                 if !summary.is_truncated {
-                    download.offer_time = now;
+                    download.offer_time = Some(now);
                 }
                 held_blobs.push(*blob);
             } else if download.holders.is_empty()
@@ -329,7 +337,8 @@ impl BlobDownloads {
         guesses.sort_by_key(|(_, download)| (!download.is_expedited, download.guess_time));
         for (blob, download) in guesses.into_iter().take(MAX_GUESS_COUNT) {
             // The intervals double, so that a blob that no box has costs little.
-            download.guess_time = now + MAX_GUESS_INTERVAL.min(now - download.offer_time);
+            download.guess_time =
+                now + MAX_GUESS_INTERVAL.min(now - download.get_offer_or_start_time());
             held_blobs.push(*blob);
         }
         for blob in &held_blobs {
@@ -491,7 +500,7 @@ impl BlobDownloads {
             }
         }
         if let Some(download) = self.downloads.get_mut(blob) {
-            download.offer_time = now;
+            download.offer_time = Some(now);
         }
     }
 
@@ -519,7 +528,7 @@ impl BlobDownloads {
         {
             return None;
         }
-        download.offer_time = now;
+        download.offer_time = Some(now);
         holder.encoding_id = Some(chunk.encoding_id);
         if holder
             .turn_start_time

@@ -41,7 +41,8 @@ pub struct Summary {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlobNotice {
     pub blob_id: BlobId,
-    /// Since any box last offered it, rounded up. Boxes without the blob thus cannot renew it.
+    /// Since any box last offered it, rounded up, or `u16::MAX` if no offer is known. Boxes without
+    /// the blob thus cannot renew it.
     pub offer_age_s: u16,
 }
 

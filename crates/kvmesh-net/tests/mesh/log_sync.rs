@@ -246,3 +246,24 @@ fn offer_of_a_blob_reaches_all_boxes_and_ages_without_a_holder() {
         );
     });
 }
+
+#[test]
+fn restart_renews_no_offer_of_a_lost_blob() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_cluster(seed, 6).await;
+        (cluster.network)
+            .set_packet_filter(|packet| packet.source != 0 || packet.payload.len() < 1000);
+        let entry = append_text(&cluster, 0, "house", &create_random_text(0, 7000)).await;
+        sleep_seconds(60).await;
+        cluster.network.kill_node(0);
+        sleep_seconds(300).await;
+        cluster.network.kill_node(5);
+        cluster.start_box(5).await;
+        sleep_seconds(60).await;
+        for mesh in &cluster.meshes[1..5] {
+            let offer_time = mesh.log().get_last_offer_time(&get_blob(&entry));
+            let age_s = offer_time.unwrap().elapsed().as_secs();
+            assert!(age_s >= 359, "age_s is {age_s}");
+        }
+    });
+}
