@@ -45,3 +45,9 @@ A box that has noticed an outage is not current until it has [read the quorum](.
 With sharing off, the box asks them every 20 s. A box that reaches only a few distant boxes outside the quorum still gets changes late, for the reason above, but never passes a replaced text off as current.
 
 **Tests.** `box_that_reconnects_to_a_few_distant_members_inserts_no_replaced_text_unmarked` has the scenario of the known issue. `mesh/reconnection.rs` has the others.
+
+## Streams without usage
+
+An OpenAI stream had the `kvmesh` object only with `include_usage`, so most streaming clients could not learn that the box was not current. The `finish_reason` chunk of such a response now has it, as for `prompt_changes`. A chunk of its own would have no choice, which breaks clients that read `choices[0]`.
+
+**Test.** `stream_without_usage_says_that_its_box_is_not_current`.

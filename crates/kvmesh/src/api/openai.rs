@@ -229,7 +229,8 @@ impl StreamFormat for Renderer {
                 let mut object =
                     self.create_chunk(json!({}), Some(self.get_finish_reason(&summary)));
                 // A client learns of these also if it requests no usage.
-                if !summary.prompt_changes.is_empty() {
+                if !summary.prompt_changes.is_empty() || summary.template.is_current == Some(false)
+                {
                     object["kvmesh"] = summary.describe_sources();
                 }
                 let mut chunk = encode_server_event(&object);

@@ -149,3 +149,25 @@ fn requests_that_wait_for_the_quorum_exclude_no_other_prompt() {
         other_box.send_signal(Signal::CONT);
     });
 }
+
+#[test]
+fn stream_without_usage_says_that_its_box_is_not_current() {
+    // A box without a quorum set is never current.
+    let test_box = TestBox::start_member("1A", None);
+    let messages = json!([{"role": "user", "content": QUESTION}]);
+    for (path, key, value) in [
+        ("/v1/chat/completions", "messages", messages),
+        ("/v1/completions", "prompt", QUESTION.into()),
+    ] {
+        let request =
+            json!({"model": "stand-in", key: value, "stream": true, "max_tokens": ANSWER_TOKENS});
+        let text = test_box.post_json(path, &request).text;
+        let mut events = text.lines().filter_map(|line| line.strip_prefix("data: "));
+        let last_chunk: Value = serde_json::from_str(events.nth_back(1).unwrap()).unwrap();
+        assert!(
+            last_chunk["choices"][0]["finish_reason"].is_string(),
+            "{text}"
+        );
+        assert_eq!(last_chunk["kvmesh"]["is_template_current"], false, "{text}");
+    }
+}
