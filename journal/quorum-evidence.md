@@ -8,7 +8,7 @@ Independent tests showed wrong answers or losses for each ([W350](bugs/W350-blan
 ## The rules
 
 1. `CurrencyTracker::handle_read_result` makes a box current only if the read's sets are named. Any other result ends waits and selects links as before, and is not retried. The first set starts another read.
-2. A name is absent only after such a read that began after the request. With sharing off no request may start one, so the wait for the spread still has to suffice.
+2. A name is absent only after such a read that began after the request. With sharing off no request may start one, so the box [reads periodically](bugs/W702-sharing-off-404.md).
 3. `QuorumTracker` counts a member only for what its flash has.
 
 Both trackers have no I/O. `currency/histories.rs` checks the first after every sequence of six events, and the quorum model now asks it whether a read counts.

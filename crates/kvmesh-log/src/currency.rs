@@ -32,6 +32,9 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(320);
 const MIN_LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
 /// Of the wait for such a read, during which the change may still be loading the channel.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(10);
+/// Between the periodic reads of a box with sharing off. With its jitter, it leaves a read a third of
+/// [`MAX_SPREAD_TIME`].
+const MIN_READ_PERIOD: Duration = Duration::from_secs(8);
 /// A generous time for a change to reach every box, and its bounds.
 const SPREAD_TIME_PER_MEMBER: Duration = Duration::from_millis(75);
 const MIN_SPREAD_TIME: Duration = Duration::from_millis(500);
@@ -175,8 +178,9 @@ impl CurrencyTracker {
     /// For a box with sharing off, whose packets must not reveal the time of a request.
     pub fn enable_eager_reads(&mut self, now: Instant) {
         self.is_eager = true;
-        if !self.has_completed_read() {
-            self.schedule_read(now);
+        match self.has_completed_read() {
+            true => self.schedule_periodic_read(now),
+            false => self.schedule_read(now),
         }
     }
 
@@ -234,6 +238,15 @@ impl CurrencyTracker {
         self.scheduled_member_count = self.member_count;
     }
 
+    /// With sharing off no request may start a read, so only periodic ones prove that a name is absent.
+    fn schedule_periodic_read(&mut self, now: Instant) {
+        self.schedule = Schedule::Idle;
+        if self.is_eager && self.currency == Currency::Current {
+            let period = MIN_READ_PERIOD.max(READ_PERIOD_PER_MEMBER * self.member_count as u32);
+            self.schedule = Schedule::Due(now + period.mul_f64(self.rng.random_range(1.0..1.25)));
+        }
+    }
+
     /// The read lasts until `min_deadline`, or for [`READ_TIMEOUT`] if that is longer.
     fn start_read(&mut self, is_urgent: bool, min_deadline: Instant, now: Instant) {
         if is_urgent {
@@ -284,6 +297,17 @@ impl CurrencyTracker {
         })
     }
 
+    /// Like [`Self::begin_request`], for a name that rarely has a template. The wait ends
+    /// [`READ_WAIT_TIMEOUT`] after the first urgent read since the last event began.
+    pub fn begin_base_request(&mut self, now: Instant) -> Option<Wait> {
+        let deadline = self.urgent_read_time.unwrap_or(now) + READ_WAIT_TIMEOUT;
+        let wait = (now < deadline).then(|| self.begin_request(now))??;
+        Some(Wait {
+            deadline: deadline.min(wait.deadline),
+            ..wait
+        })
+    }
+
     pub fn get_arrival(&self) -> Arrival {
         Arrival {
             min_read_number: self.next_read_number,
@@ -296,26 +320,29 @@ impl CurrencyTracker {
     }
 
     /// Whether a name that this box lacks after the wait of [`Self::begin_lookup`] does not exist.
-    /// With sharing off no request may start a read, so the wait itself must suffice.
     pub fn is_absence_proven(&self, arrival: Arrival) -> bool {
-        self.currency == Currency::Current && (self.is_eager || self.has_read_since(arrival))
+        self.currency == Currency::Current && self.has_read_since(arrival)
     }
 
     /// For a request for a name that the box lacks. A change can be confirmed before it has
     /// reached every box, so this wait needs a read that begins after the request. Without
-    /// `has_quorum_set`, or with sharing off, it lasts until the change has spread instead.
+    /// `has_quorum_set`, it lasts until the change has spread instead.
     pub fn begin_lookup(&mut self, has_quorum_set: bool, now: Instant) -> Wait {
-        if self.is_eager || !has_quorum_set {
+        if !has_quorum_set {
             let spread_time = SPREAD_TIME_PER_MEMBER * self.member_count as u32;
             return Wait {
                 min_read_number: None,
                 deadline: now + spread_time.clamp(MIN_SPREAD_TIME, MAX_SPREAD_TIME),
             };
         }
-        self.has_pending_lookup = true;
+        self.has_pending_lookup = !self.is_eager;
+        let timeout = match self.is_eager {
+            true => MAX_SPREAD_TIME,
+            false => LOOKUP_TIMEOUT,
+        };
         Wait {
             min_read_number: Some(self.next_read_number),
-            deadline: now + LOOKUP_TIMEOUT,
+            deadline: now + timeout,
         }
     }
 
@@ -357,7 +384,8 @@ impl CurrencyTracker {
             }
             Schedule::Due(time) if time <= now => {
                 let start_deadline = self.get_start_deadline(now).filter(|_| self.is_eager);
-                self.start_read(self.is_eager, start_deadline.unwrap_or(now), now);
+                let is_urgent = self.is_eager && !self.has_completed_read();
+                self.start_read(is_urgent, start_deadline.unwrap_or(now), now);
             }
             Schedule::Running { deadline, .. } if deadline <= now => self.handle_read_timeout(now),
             _ => {}
@@ -370,7 +398,7 @@ impl CurrencyTracker {
 
     fn handle_read_timeout(&mut self, now: Instant) {
         if self.has_completed_read() {
-            self.schedule = Schedule::Idle;
+            self.schedule_periodic_read(now);
         } else {
             self.schedule_read(now + self.retry_delay);
             // No request makes such a box try again, so only these reads find a distant quorum member.
@@ -423,7 +451,7 @@ impl CurrencyTracker {
         self.start_time = None;
         if !matches!(self.schedule, Schedule::Running { read: other, .. } if other.number > read.number)
         {
-            self.schedule = Schedule::Idle;
+            self.schedule_periodic_read(now);
         }
     }
 

@@ -242,6 +242,10 @@ impl Node {
         self.0.templates.get_client_profiles()
     }
 
+    pub(crate) fn trust(&self) -> &crate::trust::Trust {
+        &self.0.trust
+    }
+
     pub(crate) fn submitter(&self) -> &Submitter {
         &self.0.submitter
     }

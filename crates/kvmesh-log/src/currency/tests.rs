@@ -206,3 +206,51 @@ fn cut_off_box_reads_without_a_request_only_after_its_reconnection() {
     tracker.record_reconnection(at(3600.0));
     assert!(tracker.poll_read(at(4200.0)).is_some());
 }
+
+#[test]
+fn only_a_periodic_read_proves_an_absence_with_sharing_off() {
+    let list_reads = |has_requests: bool| {
+        let (mut tracker, at) = start_tracker(1);
+        tracker.set_membership(5, false);
+        tracker.enable_eager_reads(at(0.0));
+        make_current(&mut tracker, at(0.0));
+        let mut lookups = Vec::new();
+        Vec::from_iter((1..300).map(|time_s| {
+            let now = at(time_s.into());
+            if has_requests {
+                let wait = tracker.begin_lookup(true, now);
+                lookups.push((time_s, tracker.get_arrival(), wait));
+            }
+            let read = tracker.poll_read(now);
+            // The reads of an unnoticed outage time out.
+            if let Some(read) = read.filter(|_| !(100..200).contains(&time_s)) {
+                tracker.finish_read(read, now);
+            }
+            let has_ended = |(_, _, wait): &mut _| tracker.has_wait_ended(*wait, now);
+            for (request_time_s, arrival, _) in lookups.extract_if(.., has_ended) {
+                let is_proven = tracker.is_absence_proven(arrival);
+                match request_time_s {
+                    ..85 | 215.. => assert!(is_proven, "request_time_s is {request_time_s}"),
+                    100..185 => assert!(!is_proven, "request_time_s is {request_time_s}"),
+                    _ => {}
+                }
+            }
+            read
+        }))
+    };
+    assert_eq!(list_reads(true), list_reads(false));
+}
+
+#[test]
+fn base_requests_wait_only_briefly_and_once_per_event() {
+    let (mut tracker, at) = start_tracker(1);
+    for time_s in [1.0, 2.0] {
+        let wait = tracker.begin_base_request(at(time_s)).unwrap();
+        assert_eq!(wait.deadline, at(1.0) + READ_WAIT_TIMEOUT);
+    }
+    assert_eq!(tracker.begin_base_request(at(3.0)), None);
+    make_current(&mut tracker, at(4.0));
+    tracker.record_outage(at(100.0));
+    assert!(tracker.begin_base_request(at(101.0)).is_some());
+    assert_eq!(tracker.begin_base_request(at(103.0)), None);
+}

@@ -1,6 +1,6 @@
 //! Shares a box's [`CurrencyTracker`] between the requests that wait and the task that reads.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use kvmesh_log::currency::{Arrival, Currency, CurrencyTracker, Wait};
@@ -19,9 +19,25 @@ pub struct CurrencyMonitor(Arc<Inner>);
 struct Inner {
     tracker: Mutex<CurrencyTracker>,
     /// `None` unless [`CurrencyMonitor::detect_short_pauses`] runs.
-    heartbeat_time: Mutex<Option<Instant>>,
+    heartbeat: Mutex<Option<Heartbeat>>,
+    read_wall_time_ms: OnceLock<Box<dyn Fn() -> i64 + Send + Sync>>,
     /// Wakes the waiting requests and the task that reads.
     wakeup: Notify,
+}
+
+#[derive(Clone, Copy)]
+struct Heartbeat {
+    time: Instant,
+    wall_time_ms: Option<i64>,
+}
+
+impl Heartbeat {
+    /// The longer of the two clocks' intervals.
+    fn compute_interval(self, previous: Self) -> Duration {
+        let wall_interval_ms = (self.wall_time_ms.zip(previous.wall_time_ms))
+            .and_then(|(time_ms, previous_ms)| u64::try_from(time_ms - previous_ms).ok());
+        (self.time - previous.time).max(Duration::from_millis(wall_interval_ms.unwrap_or(0)))
+    }
 }
 
 impl CurrencyMonitor {
@@ -29,7 +45,8 @@ impl CurrencyMonitor {
         let tracker = CurrencyTracker::new(Instant::now().into_std(), member_count, rng);
         Self(Arc::new(Inner {
             tracker: tracker.into(),
-            heartbeat_time: Mutex::default(),
+            heartbeat: Mutex::default(),
+            read_wall_time_ms: OnceLock::new(),
             wakeup: Notify::new(),
         }))
     }
@@ -100,6 +117,15 @@ impl CurrencyMonitor {
         }
     }
 
+    /// Waits as a request for the name that comes from the model's file must.
+    pub async fn wait_for_first_read(&self) {
+        if !self.is_current()
+            && let Some(wait) = self.update_tracker(CurrencyTracker::begin_base_request)
+        {
+            self.finish_wait(wait).await;
+        }
+    }
+
     /// Waits for the changes that were confirmed before `arrival`, but have yet to reach this box.
     pub(crate) async fn wait_for_recent_changes(&self, arrival: Arrival) {
         let wait = self.update_tracker(|tracker, now| {
@@ -124,27 +150,40 @@ impl CurrencyMonitor {
     /// Makes requests notice every pause, however soon after it they run. The caller spawns it,
     /// because its timer would dominate the cost of a long simulation.
     pub async fn detect_short_pauses(self) {
-        *self.0.heartbeat_time.lock() = Some(Instant::now());
+        *self.0.heartbeat.lock() = Some(self.read_clocks());
         loop {
             sleep(HEARTBEAT_INTERVAL).await;
             self.check_heartbeat();
         }
     }
 
+    /// Makes a forward step of this clock count as a pause, because [`Instant`] stands still during
+    /// a system suspend. Any other step costs one read. Only the first call has an effect.
+    pub fn set_wall_clock(&self, read_time_ms: impl Fn() -> i64 + Send + Sync + 'static) {
+        _ = self.0.read_wall_time_ms.set(Box::new(read_time_ms));
+    }
+
+    fn read_clocks(&self) -> Heartbeat {
+        Heartbeat {
+            time: Instant::now(),
+            wall_time_ms: self.0.read_wall_time_ms.get().map(|read| read()),
+        }
+    }
+
     /// After SIGCONT, a request can run before the heartbeat's timer.
     fn check_heartbeat(&self) {
-        let previous_time = match &mut *self.0.heartbeat_time.lock() {
-            Some(time) => std::mem::replace(time, Instant::now()),
-            None => return,
-        };
-        if previous_time.elapsed() > MIN_PAUSE {
-            self.update_tracker(CurrencyTracker::record_pause);
+        // The lock keeps other threads from reading the tracker before it has the pause.
+        if let Some(heartbeat) = &mut *self.0.heartbeat.lock() {
+            let previous = std::mem::replace(heartbeat, self.read_clocks());
+            if heartbeat.compute_interval(previous) > MIN_PAUSE {
+                self.update_tracker(CurrencyTracker::record_pause);
+            }
         }
     }
 
     /// Notes the end of a pause that broke the links, unless the heartbeat notes it.
     pub(crate) fn record_resumption(&self) {
-        let has_heartbeat = self.0.heartbeat_time.lock().is_some();
+        let has_heartbeat = self.0.heartbeat.lock().is_some();
         match has_heartbeat {
             true => self.check_heartbeat(),
             false => self.update_tracker(CurrencyTracker::record_pause),

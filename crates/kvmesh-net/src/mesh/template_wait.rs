@@ -34,7 +34,7 @@ impl Mesh {
         let arrival = currency.access_tracker(|tracker, _| tracker.get_arrival());
         currency.wait_until_current().await;
         let lacked_set = currency.get_currency() == Currency::WithoutQuorumSet;
-        let is_known = || is_base || has_template(self, name);
+        let is_known = || is_base || self.has_template(name);
         if !is_known() {
             let wait_for_changes = async {
                 if lacked_set {
@@ -68,6 +68,14 @@ impl Mesh {
             && is_checked
             && currency.is_current()
             && !self.names().is_undecided(name))
+    }
+
+    /// Whether this box has the template `name`, or the entry of its text.
+    pub fn has_template(&self, name: &str) -> bool {
+        find_pending_text(self, name).is_some()
+            || self.names().has_name(name)
+            || (self.log().get_published_template(name))
+                .is_some_and(|template| template.text.is_some())
     }
 
     /// Returns whether the texts of all client profiles were loaded within [`PROFILE_TIMEOUT`].
@@ -107,16 +115,6 @@ impl Mesh {
 fn find_pending_text(mesh: &Mesh, name: &str) -> Option<BlobRef> {
     let published_text = mesh.log().get_pending_text(name);
     published_text.or_else(|| mesh.names().get_pending_text(name))
-}
-
-/// Whether this box has the template `name`, or the entry of its text.
-fn has_template(mesh: &Mesh, name: &str) -> bool {
-    find_pending_text(mesh, name).is_some()
-        || mesh.names().has_name(name)
-        || mesh
-            .log()
-            .get_published_template(name)
-            .is_some_and(|template| template.text.is_some())
 }
 
 /// Returns false if no box offers the text that `find_pending_blob` returns.

@@ -1,8 +1,11 @@
 //! What a request for a template waits for.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
+use kvmesh_log::currency::Currency;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_sim::{LinkConfig, ReadFault, run_simulation};
 use tokio::time::{Instant, timeout};
@@ -127,5 +130,43 @@ fn transfer_rewrites_the_texts_of_an_earlier_process_while_it_reads_them() {
         assert!(timeout(Duration::from_secs(3), transfer).await.is_err());
         let written_bytes = disk.get_written_bytes() - start_bytes;
         assert!(written_bytes >= 24 * 60_000, "{written_bytes}");
+    });
+}
+
+#[test]
+fn box_with_sharing_off_proves_an_absence_only_with_a_read() {
+    run_with_seeds(async |seed| {
+        let config = LinkConfig {
+            seed,
+            ..LinkConfig::flat(5)
+        };
+        let cluster = Cluster::start(config, 5).await;
+        let mesh = &cluster.meshes[4];
+        mesh.currency().enable_eager_reads();
+        cluster.publish_template(0, "rules").await.unwrap();
+        sleep_seconds(60).await;
+        assert_eq!(request_model(mesh, "absent").await, Response::Current);
+        (cluster.network).set_packet_filter(|packet| packet.source != 4 && packet.destination != 4);
+        assert_eq!(request_model(mesh, "absent").await, Response::NotCurrent);
+    });
+}
+
+#[test]
+fn forward_step_of_the_wall_clock_counts_as_a_pause() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(5), 5).await;
+        cluster.publish_template(0, "rules").await.unwrap();
+        let (mesh, wall_time_ms) = (&cluster.meshes[4], Arc::new(AtomicI64::new(0)));
+        let clock = wall_time_ms.clone();
+        (mesh.currency()).set_wall_clock(move || clock.load(Ordering::Relaxed));
+        let _task = (cluster.network).run_on_node(4, mesh.currency().detect_short_pauses());
+        sleep_seconds(60).await;
+        for (step_ms, expected_currency) in
+            [(-70_000, Currency::Current), (70_000, Currency::Resumed)]
+        {
+            wall_time_ms.fetch_add(step_ms, Ordering::Relaxed);
+            assert_eq!(mesh.currency().get_currency(), expected_currency);
+        }
+        expect_current_text(mesh, "rules").await;
     });
 }

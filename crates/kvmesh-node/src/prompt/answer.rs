@@ -250,6 +250,7 @@ impl PromptRunner {
         job: &mut PromptJob,
         started_at: Instant,
     ) -> Result<Option<Interruption>, EngineError> {
+        (job.monitor).record_provenance(sequence.get_provenance(usize::MAX));
         if !sequence.is_generating() && !regenerate_sent_tokens(sequence, job).await? {
             return match sequence.is_trusted() {
                 true => Err(EngineError::Internal(

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 use super::request::{Completion, CompletionRequest, SubmitError};
 use crate::node::Node;
 use crate::templates::TemplateRegistry;
-use crate::templates::profiles::ProfileVersion;
+use crate::templates::profiles::{LoadedProfile, ProfileVersion};
 
 #[derive(Debug, thiserror::Error)]
 pub enum SelectError {
@@ -63,6 +63,8 @@ pub struct SelectedModel {
     pub is_template_current: Option<bool>,
     /// Set by [`Node::submit_to_model`], if the request matches a client profile.
     pub client_profile: Option<ProfileVersion>,
+    /// Concurrent edits give different profiles the same name and version.
+    loaded_profile: Option<Arc<LoadedProfile>>,
     /// Whether selecting the model marks its text as shareable. A published text needs no mark.
     marks_text: bool,
     /// The text was named in another building, so no mark may include it.
@@ -71,7 +73,10 @@ pub struct SelectedModel {
 
 impl SelectedModel {
     fn has_same_prompt(&self, other: &Self) -> bool {
-        (&self.template_text, &self.client_profile) == (&other.template_text, &other.client_profile)
+        // Equal profiles can differ in the order of their keys, which is rendered.
+        let get_profile_pointer = |model: &Self| model.loaded_profile.as_ref().map(Arc::as_ptr);
+        self.template_text == other.template_text
+            && get_profile_pointer(self) == get_profile_pointer(other)
             && (self.marks_text, self.is_private) == (other.marks_text, other.is_private)
     }
 
@@ -81,7 +86,7 @@ impl SelectedModel {
         templates: &TemplateRegistry,
         messages: &[Message],
         tools: &[serde_json::Value],
-    ) -> Option<(ProfileVersion, ProfileMatch)> {
+    ) -> Option<(Arc<LoadedProfile>, ProfileMatch)> {
         let text = self.template_version.and(self.template_text.as_ref())?;
         let found = templates.match_client_profile(messages, tools)?;
         let mut first_message = Vec::from_iter(messages.first().cloned());
@@ -103,7 +108,8 @@ impl SelectedModel {
                     && let Some((profile, found)) = self.match_profile(templates, messages, tools)
                 {
                     found.arrange_chat(messages, tools);
-                    self.client_profile = Some(profile);
+                    self.client_profile = Some(profile.id.clone());
+                    self.loaded_profile = Some(profile);
                 }
                 if let Some(text) = &self.template_text {
                     let inserted_bytes = insert_template(messages, text);
@@ -143,6 +149,7 @@ impl From<SelectedName> for SelectedModel {
             template_version: None,
             is_template_current: None,
             client_profile: None,
+            loaded_profile: None,
             marks_text: !selected.is_private,
             is_private: selected.is_private,
         }
@@ -157,6 +164,7 @@ impl From<&ListedName> for SelectedModel {
             template_version: None,
             is_template_current: None,
             client_profile: None,
+            loaded_profile: None,
             marks_text: false,
             is_private: false,
         }
@@ -169,7 +177,8 @@ impl Node {
     /// character boundary of it.
     ///
     /// While the selection waits, the request already runs with the text that the box has. Its
-    /// events stay in the completion, which is discarded if the text then differs.
+    /// events stay in the completion, which is discarded if the text then differs, or if a signer
+    /// of its state is no longer trusted.
     pub async fn submit_to_model(
         &self,
         name: Option<&str>,
@@ -186,6 +195,10 @@ impl Node {
         request: CompletionRequest,
     ) -> Result<Selection, SelectError> {
         let name = name.unwrap_or_default();
+        // Without a permit, so that requests that wait for templates exclude none for the base model.
+        if let Some(mesh) = self.mesh().filter(|_| self.is_default_name(name)) {
+            mesh.currency().wait_for_first_read().await;
+        }
         let has_tools = matches!(&request.prompt, Prompt::Chat { tools, .. } if !tools.is_empty());
         let mut wait = pin!(self.wait_for_model_and_profiles(name, has_tools));
         let (early_submission, is_template_current) = match futures::poll!(&mut wait) {
@@ -216,7 +229,11 @@ impl Node {
         &self,
         selection: Selection,
     ) -> Result<(SelectedModel, Completion), SelectError> {
-        let completion = match selection.early_completion {
+        let is_trusted = |completion: &Completion| {
+            let provenances = completion.monitor.list_provenances();
+            (provenances.iter()).all(|provenance| self.trust().is_trusted(provenance))
+        };
+        let completion = match selection.early_completion.filter(is_trusted) {
             Some(completion) => {
                 completion.monitor.release_answer();
                 completion
@@ -311,6 +328,7 @@ impl Node {
                 template_version: Some(template.version),
                 is_template_current: None,
                 client_profile: None,
+                loaded_profile: None,
                 marks_text: false,
                 is_private: false,
             });
@@ -320,6 +338,7 @@ impl Node {
             template_version: None,
             is_template_current: None,
             client_profile: None,
+            loaded_profile: None,
             marks_text: false,
             is_private: false,
         })
@@ -357,6 +376,12 @@ impl Node {
         self.resolve_model(name, is_template_current).await
     }
 
+    /// Whether `name` is derived from the model file. Only a box with another name publishes under it.
+    fn is_default_name(&self, name: &str) -> bool {
+        let info = self.model_info();
+        !info.has_custom_name && [name, strip_tag(name)].contains(&&*info.name)
+    }
+
     /// Returns [`SelectedModel::is_template_current`].
     async fn wait_for_model(&self, name: &str) -> Result<Option<bool>, SelectError> {
         let base_model = self
@@ -366,10 +391,10 @@ impl Node {
             // An enrolled box with unreadable files may have a template of this name.
             None if base_model.is_some() => self.check_mesh_files().err().map(|_| false),
             None => self.check_mesh_files().map(|()| None)?,
-            // No template can be published under a name that is derived from the model file.
             Some(mesh)
                 if name.is_empty()
-                    || base_model.is_some() && !self.model_info().has_custom_name =>
+                    || self.is_default_name(name)
+                        && !mesh.has_template(&self.model_info().name) =>
             {
                 Some(mesh.currency().is_current())
             }
@@ -484,4 +509,32 @@ fn normalization_never_extends_the_shared_prefix() {
             ("a\nb\n", "secret")
         );
     }
+}
+
+#[test]
+fn profiles_of_the_same_name_and_version_give_different_prompts() {
+    let create_model = |profile: &Arc<LoadedProfile>| SelectedModel {
+        name: "house".into(),
+        template_text: Some("Rules".into()),
+        template_version: Some(1),
+        is_template_current: None,
+        client_profile: Some(profile.id.clone()),
+        loaded_profile: Some(profile.clone()),
+        marks_text: false,
+        is_private: false,
+    };
+    let [first, second] = ["first", "second"].map(|paragraph| {
+        Arc::new(LoadedProfile {
+            id: ProfileVersion {
+                name: "voice".into(),
+                version: 1,
+            },
+            content: kvmesh_clients::ClientProfile {
+                paragraphs: vec![paragraph.into()],
+                ..Default::default()
+            },
+        })
+    });
+    assert!(create_model(&first).has_same_prompt(&create_model(&first)));
+    assert!(!create_model(&first).has_same_prompt(&create_model(&second)));
 }

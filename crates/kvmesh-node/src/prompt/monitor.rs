@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use kvmesh_core::attestation::Provenance;
 use kvmesh_core::trace::{Event, PromptActivity};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -95,6 +96,8 @@ struct MonitorState {
     /// `None` until the prefill has ended.
     saved_time_s: Option<f64>,
     withholding: Withholding,
+    /// Of each state from which tokens were generated.
+    provenances: Vec<Provenance>,
 }
 
 impl PromptMonitor {
@@ -112,6 +115,7 @@ impl PromptMonitor {
                 step: 0..0,
                 saved_time_s: None,
                 withholding: Withholding::Never,
+                provenances: Vec::new(),
             }),
             activities: Mutex::new(ActivityTimer::new()),
         }
@@ -177,6 +181,18 @@ impl PromptMonitor {
     /// Call when the prompt runs ahead of a [`WaitCause::Sync`].
     pub(crate) fn withhold_answer(&self) {
         self.state.lock().withholding = Withholding::Active;
+    }
+
+    /// Call before tokens are generated from a state.
+    pub(crate) fn record_provenance(&self, provenance: Provenance) {
+        let provenances = &mut self.state.lock().provenances;
+        if !provenances.contains(&provenance) {
+            provenances.push(provenance);
+        }
+    }
+
+    pub(crate) fn list_provenances(&self) -> Vec<Provenance> {
+        self.state.lock().provenances.clone()
     }
 
     /// Also discards the time for which tokens were generated meanwhile.

@@ -45,11 +45,11 @@ impl TemplateRegistry {
         &self,
         messages: &[Message],
         tools: &[serde_json::Value],
-    ) -> Option<(ProfileVersion, ProfileMatch)> {
+    ) -> Option<(Arc<LoadedProfile>, ProfileMatch)> {
         (self.get_client_profiles().iter().rev())
             .filter_map(|profile| Some((profile, profile.content.match_chat(messages, tools)?)))
             .max_by_key(|(_, found)| found.matched_bytes)
-            .map(|(profile, found)| (profile.id.clone(), found))
+            .map(|(profile, found)| (profile.clone(), found))
     }
 
     /// Whether `text` is a published template, followed by nothing but a profile's leading paragraphs.

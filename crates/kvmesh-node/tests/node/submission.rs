@@ -163,3 +163,48 @@ fn prompt_whose_answer_is_withheld_yields_the_engine_until_its_wait_ends() {
         assert!(withheld_end_s < 115, "{withheld_end_s}");
     });
 }
+
+#[test]
+fn request_for_the_default_model_name_gets_a_missed_template() {
+    run_simulation(async {
+        let mut mesh = TestMesh::start(5, Settings::default()).await;
+        let name = mesh.nodes[4].model_info().name.clone();
+        mesh.network.kill_node(4);
+        mesh.publish_template(&name, &create_text("rule", 2400))
+            .await;
+        mesh.start_node_again(4).await;
+        let submission = mesh.nodes[4].submit_to_model(Some(&name), create_request("Hello", 0));
+        let (model, _) = submission.await.unwrap();
+        assert_eq!(model.template_version, Some(1));
+        assert_eq!(model.is_template_current, Some(true));
+    });
+}
+
+#[test]
+fn withheld_answer_is_computed_again_after_the_revocation_of_a_signer() {
+    for (is_revoked, expected_prompt_count) in [(false, 1), (true, 2)] {
+        run_simulation(async {
+            let mut mesh = TestMesh::start(5, Settings::default()).await;
+            mesh.network.kill_node(1);
+            mesh.publish_template("house", &create_text("word", 2400))
+                .await;
+            sleep_seconds(240).await;
+            mesh.start_node_again(1).await;
+            sleep_seconds(12).await;
+            mesh.nodes[1].flush().await;
+            mesh.restart_node(1).await;
+            let node = &mesh.nodes[1];
+            let selection =
+                node.select_model_for_request(Some("house"), create_request("Hello", 0));
+            let selection = selection.await.unwrap();
+            sleep_seconds(120).await;
+            assert_eq!(node.get_status().prompt_count, 1);
+            if is_revoked {
+                mesh.revoke_node(0, 1).await;
+            }
+            let (_, mut completion) = node.submit_selection(selection).await.unwrap();
+            while completion.next_event().await.is_some() {}
+            assert_eq!(node.get_status().prompt_count, expected_prompt_count);
+        });
+    }
+}

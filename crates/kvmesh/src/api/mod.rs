@@ -100,6 +100,7 @@ pub(crate) async fn create_router_with_rollouts(
     let grant_ledger = Arc::new(GrantLedger::new(platform.disk.clone()));
     grant_ledger.check_file().await;
     if let Some(mesh) = node.mesh() {
+        (mesh.currency()).set_wall_clock(|| read_wall_clock().as_millisecond());
         platform.spawn(mesh.currency().detect_short_pauses());
         platform.spawn((mesh.clone()).publish_context_size(node.model_info().context_tokens));
         platform.spawn(answer_status_requests(
@@ -178,8 +179,8 @@ pub(crate) async fn create_router_with_rollouts(
         .layer(middleware::from_fn(error::translate_ollama_errors))
 }
 
-/// For the `created` fields that the APIs require. It may be wrong by decades.
-#[expect(clippy::disallowed_methods, reason = "for display only")]
+/// For the `created` fields that the APIs require, and to detect a system suspend. It may be wrong by decades.
+#[expect(clippy::disallowed_methods, reason = "no result depends on it")]
 fn read_wall_clock() -> jiff::Timestamp {
     jiff::Timestamp::now()
 }
