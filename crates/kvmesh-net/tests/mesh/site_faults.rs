@@ -7,7 +7,8 @@ use std::panic::catch_unwind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
+use kvmesh_core::identity::PublicKey;
 use kvmesh_log::templates::TemplateEdit;
 use kvmesh_log::zones::Zone;
 use kvmesh_log::{Change, Entry, Register, ZoneId};
@@ -316,6 +317,28 @@ impl Site {
         }
     }
 
+    /// Like `kvmesh revoke` through a box of the affected zone, which signs that zone's entry
+    /// without reading any other. A zone without its cable thus gets concurrent entries.
+    async fn run_exclusions(&self, mut rng: StdRng, end_time: Instant) {
+        while Instant::now() < end_time {
+            sleep(Duration::from_millis(rng.random_range(0..10_000))).await;
+            let index = rng.random_range(0..BOX_COUNT);
+            if self.boxes.borrow()[index].start_time >= Instant::now() {
+                continue;
+            }
+            let (operator, mesh) = (&self.cluster.operator, self.get_mesh(index));
+            let (zone, ids) = (mesh.log().zone(), [PublicKey(rng.random())]);
+            let change = operator.sign_exclusion(&self.get_register(index), zone, &ids);
+            let change = change.unwrap();
+            let mut power = self.boxes.borrow()[index].power.subscribe();
+            tokio::select! {
+                biased;
+                _ = power.changed() => {}
+                _ = operator.submit_site_change(&mesh, &change) => {}
+            }
+        }
+    }
+
     async fn run_faults(&self, mut rng: StdRng, end_time: Instant) {
         while Instant::now() < end_time {
             let (index, kind) = (rng.random_range(0..BOX_COUNT), rng.random_range(0..8));
@@ -400,13 +423,16 @@ impl Site {
     }
 }
 
-async fn run_seed(seed: u64) {
+async fn run_seed(seed: u64, has_exclusions: bool) {
     let site = Site::start(seed).await;
     let end_time = Instant::now() + FAULT_PERIOD;
     let create_rng = |stream| StdRng::seed_from_u64(seed * (COMPUTER_COUNT + 1) + stream);
     let computers = (0..COMPUTER_COUNT).map(|index| site.run_computer(create_rng(index), end_time));
+    let faults = site.run_faults(create_rng(COMPUTER_COUNT), end_time);
+    let exclusions =
+        has_exclusions.then(|| site.run_exclusions(StdRng::seed_from_u64(!seed), end_time));
     let run = async {
-        tokio::join!(biased; join_all(computers), site.run_faults(create_rng(COMPUTER_COUNT), end_time));
+        tokio::join!(biased; join_all(computers), faults, OptionFuture::from(exclusions));
         site.check_recovery().await;
     };
     let check_periodically = async {
@@ -422,15 +448,24 @@ async fn run_seed(seed: u64) {
     }
 }
 
-#[test]
-fn confirmed_changes_reach_every_zone_while_zones_are_created_removed_and_restored() {
+fn run_seeds(has_exclusions: bool) {
     let seeds = std::env::var("KVMESH_SITE_SEEDS").map_or(DEFAULT_SEEDS, |text| {
         let (start, end) = text.split_once("..").expect("expected START..END");
         start.parse().unwrap()..end.parse().unwrap()
     });
     let failed_seeds = Vec::from_iter(seeds.filter(|&seed| {
         println!("seed is {seed}");
-        catch_unwind(|| run_simulation(run_seed(seed))).is_err()
+        catch_unwind(|| run_simulation(run_seed(seed, has_exclusions))).is_err()
     }));
     assert!(failed_seeds.is_empty(), "the seeds {failed_seeds:?} failed");
+}
+
+#[test]
+fn confirmed_changes_reach_every_zone_while_zones_are_created_removed_and_restored() {
+    run_seeds(false);
+}
+
+#[test]
+fn concurrent_entries_of_a_zone_undo_no_removal_and_link_no_restored_zone() {
+    run_seeds(true);
 }
