@@ -35,6 +35,21 @@ A receipt also lists the member's heads of the set and of the site-wide keys, an
 | The proof | Ask a second gateway; forward requests to each member; signed receipts | Receipts. A zone may have one gateway, and the relay could forge the responses of any other box |
 | When to require it | If the member list has no box of 0.8.0; a file on the computer; a mark in the directory | The mark, which the first command signs that sees no such box. A gateway can replay old member records, and another computer lacks the file. It is the entry's nonce, which 0.8.0 ignores. A relay of 0.8.0 cannot forward the request, so the command's own zone needs the mark too |
 
+## Fuzzing
+
+`kvmesh-net/tests/mesh/site_faults.rs` runs four zones of four boxes for ten simulated minutes. Two computers create, remove and restore zones and publish texts through any box, and are interrupted, while cables are cut and boxes restart.
+It is separate from the lab's fuzzer, whose checkers assume that every zone is linked throughout. It has no replica on the computers, blank card, failed radio or move of a gateway.
+
+| Run | Seeds | Failures |
+| --- | ---: | ---: |
+| Without concurrent entries of the directory | 798 | 0 |
+| With them | 167 | 0 |
+| `kvmesh-lab fuzz --estate` | 200 | 0 |
+
+With one fix removed at a time, it failed for L511 in 4 of 4 seeds, for W550 in 1 of 4, for W554 in 3 of 24, and for L510 in 9 of 12. It missed W549 and W552 in 24 seeds, which only their own tests show.
+It first missed L510 too, because no command signed an entry in a zone without its cable.
+One of 240 earlier seeds gave an edit to a removed zone. By its log, the edit came through another zone that had yet to learn of its own removal, and the check now excuses exactly that.
+
 ## What remains
 
 - A box that has never stopped claiming protocol version 2 keeps its zone unmarked. After the mark, boxes of 0.8.0 sign no receipt, so as gateways or as too many members they make commands exit with 3.
