@@ -8,11 +8,11 @@ use std::ops::RangeBounds;
 use std::sync::{Arc, OnceLock};
 
 use kvmesh_core::digest::Digest;
-use kvmesh_core::identity::NodeId;
+use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_records::Member;
 
 use crate::blob::BlobRef;
-use crate::body::{Key, MAX_LIST_LENGTH};
+use crate::body::{EntryBody, EntryError, Key, MAX_LIST_LENGTH};
 use crate::entry::Entry;
 use crate::id::EntryId;
 pub use authors::sort_for_insertion;
@@ -227,6 +227,21 @@ impl Register {
             .take(SEEN_ID_COUNT.saturating_sub(heads.len()));
         let entries = heads.iter().take(MAX_LIST_LENGTH).chain(earlier_entries);
         entries.map(|entry| entry.id()).collect()
+    }
+
+    /// Signs `body` with the operator's `key_pair` as the next entry of its key.
+    pub fn renew_entry(
+        &self,
+        key_pair: &KeyPair,
+        body: EntryBody,
+        issued_unix_ms: u64,
+    ) -> Result<Arc<Entry>, EntryError> {
+        let body = EntryBody {
+            supersedes: self.list_seen_ids(&body.key),
+            issued_unix_ms,
+            ..body
+        };
+        Entry::sign(&key_pair.public_key(), key_pair, body)
     }
 
     /// Returns the operator's entries that another replica lacks, or whose blob it lacks, each with

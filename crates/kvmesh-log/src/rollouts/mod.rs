@@ -130,6 +130,11 @@ pub fn sign_rollout(
         Some((entry, current)) if current.target == rollout.target => entry.body().version,
         _ => versions.max().unwrap_or(0).saturating_add(1),
     };
+    // Only the time orders the kinds, and an earlier command's clock may have been ahead.
+    let issued_unix_ms = (RolloutKind::ALL.into_iter().filter(|other| *other != kind))
+        .filter_map(|other| register.get_effective(&Key::Rollout(other)))
+        .map(|head| head.body().issued_unix_ms.saturating_add(1))
+        .fold(issued_unix_ms, u64::max);
     let body = EntryBody {
         key,
         value: Value::Rollout(rollout.into()),

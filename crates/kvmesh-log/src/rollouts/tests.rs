@@ -58,6 +58,22 @@ fn replayed_entry_does_not_undo_a_later_one_whatever_the_clock() {
 }
 
 #[test]
+fn rollout_is_later_than_that_of_the_other_kind_whatever_the_clock() {
+    let rollout = Rollout::new(1, Target::default(), Target::default());
+    let kind = RolloutKind::Config;
+    let entry = sign_rollout(
+        &create_operator(),
+        &Register::default(),
+        kind,
+        rollout,
+        5000,
+    );
+    let mut register = Register::from_iter(entry);
+    let entry = append_rollout(&mut register, create_rollout("a"), 1000);
+    assert_eq!(entry.body().issued_unix_ms, 5001);
+}
+
+#[test]
 fn file_name_that_leaves_its_directory_is_refused() {
     for name in ["", "..", "../a", "/a", "a\0", &"a".repeat(129)] {
         assert!(create_rollout(name).validate(RolloutKind::Model).is_err());

@@ -6,10 +6,7 @@ use kvmesh_core::identity::{KeyPair, NodeId};
 use kvmesh_records::MAX_TEMPLATE_BYTES;
 use serde::{Deserialize, Serialize};
 
-use super::{
-    TemplateEntries, get_keys, get_trusted_boxes, has_same_text, has_text, is_incomplete_end,
-    list_template_names,
-};
+use super::{TemplateEntries, get_keys, get_trusted_boxes, has_same_text, list_template_names};
 use crate::blob::{BlobRef, TextBlob};
 use crate::body::{EntryBody, EntryError, Key, Value};
 use crate::change::Change;
@@ -68,6 +65,8 @@ pub struct EditRequest<'a> {
     /// The text in effect and the staged one. A copy of an imported entry needs a blob of its own.
     pub current_texts: Vec<Arc<str>>,
     pub is_rollback: bool,
+    /// Without a read of the quorum, the text in effect may already be replaced.
+    pub may_be_outdated: bool,
     /// The edit's version exceeds this, and those of all entries of the template.
     pub last_signed_version: u64,
     pub issued_unix_ms: u64,
@@ -90,6 +89,7 @@ impl<'a> EditRequest<'a> {
             trusted_boxes: list_trusted_boxes(register, name, box_id),
             current_texts: Vec::new(),
             is_rollback: false,
+            may_be_outdated: false,
             last_signed_version: 0,
             issued_unix_ms,
             nonce,
@@ -177,12 +177,17 @@ pub fn sign_edit(
             }
         }
     }
-    let mut stagings = register.list_heads(&staging_key).iter();
-    let has_staging =
-        stagings.any(|head| has_text(head) || is_incomplete_end(register, head, |_| true));
+    // An edit signs both values that it asserts. Otherwise an earlier concurrent edit would decide one.
     match request.edit {
-        TemplateEdit::Publish(_) | TemplateEdit::Remove if has_staging => {
+        TemplateEdit::Publish(_) | TemplateEdit::Remove => {
             bodies.push(create_body(staging_key, Value::StagingEnd));
+        }
+        TemplateEdit::Unstage
+            if !request.may_be_outdated
+                && let Ok(copy) = current.text.map(copy_entry).transpose() =>
+        {
+            let value = copy.map_or(Value::Removed, |copy| copy.value);
+            bodies.push(create_body(text_key, value));
         }
         // Any edit resolves a conflict.
         TemplateEdit::Stage(_) | TemplateEdit::Unstage if register.has_conflict(&text_key) => {
@@ -247,6 +252,39 @@ fn check_total_size(register: &Register, request: &EditRequest) -> Result<(), Ed
             free_bytes,
         }),
     }
+}
+
+/// Signs the entries of a template without a staged text again, for a command that changes nothing.
+/// They keep their version, and outrank an earlier edit that arrives later.
+pub fn renew_entries(
+    key_pair: &KeyPair,
+    register: &Register,
+    name: &str,
+    issued_unix_ms: u64,
+) -> Result<Vec<Arc<Entry>>, EntryError> {
+    let [text_key, staging_key] = get_keys(NameHash::compute(name));
+    let [text, staging] = [text_key, staging_key].map(|key| register.get_effective(&key));
+    let Some(edit) = text.or(staging) else {
+        return Ok(Vec::new());
+    };
+    let create_body = |key, value| EntryBody {
+        key,
+        value,
+        ..edit.body().clone()
+    };
+    let bodies = [
+        create_body(
+            text_key,
+            text.map_or(Value::Removed, |text| text.body().value.clone()),
+        ),
+        // A rollback that has dropped a staged text may be an edit of its own.
+        match staging.filter(|staging| staging.body().value == Value::Removed) {
+            Some(staging) => staging.body().clone(),
+            None => create_body(staging_key, Value::StagingEnd),
+        },
+    ];
+    let renew_body = |body| register.renew_entry(key_pair, body, issued_unix_ms);
+    bodies.into_iter().map(renew_body).collect()
 }
 
 /// Signs the permanent removal of a resident's named template. A repetition gives the same entry.

@@ -514,3 +514,75 @@ fn published_and_staged_texts_have_a_total_limit() {
     apply_edit(0, publish.clone()).unwrap();
     apply_edit(1, publish).unwrap();
 }
+
+#[test]
+fn later_rollback_of_a_staging_outranks_a_concurrent_activation() {
+    let base = create_register([create_publication("a"), create_staging("b")]);
+    let first_staging = create_register([create_staging("b")]);
+    for (base, expected_text) in [(base, Some("a")), (first_staging, None)] {
+        let activated = merge_concurrent_edit(&base, &base, create_publication("b"), 50);
+        let merged = merge_concurrent_edit(&activated, &base, TemplateEdit::Unstage, 100);
+        assert_eq!(get_texts(&merged), [expected_text, None]);
+        assert!(get_history(&merged).has_conflict());
+    }
+}
+
+#[test]
+fn rollback_of_a_staging_through_an_outdated_box_restores_no_text() {
+    let base = create_register([create_publication("a"), create_staging("b")]);
+    let mut register = merge_concurrent_edit(&base, &base, create_publication("c"), 50);
+    let request = EditRequest {
+        may_be_outdated: true,
+        ..create_request(&base, TemplateEdit::Unstage, 100)
+    };
+    register.extend(
+        sign_edit(&create_operator(), &base, &request)
+            .unwrap()
+            .change
+            .entries,
+    );
+    assert_eq!(get_texts(&register), [Some("c"), None]);
+}
+
+#[test]
+fn later_edit_ends_any_number_of_concurrent_stagings() {
+    let base = create_register([create_publication("a")]);
+    let mut staged = base.clone();
+    apply_edits(&mut staged, ["b", "c", "d"].map(create_staging));
+    for (edit, expected_text) in [
+        (create_publication("e"), Some("e")),
+        (TemplateEdit::Remove, None),
+    ] {
+        let merged = merge_concurrent_edit(&staged, &base, edit, 100);
+        assert_eq!(get_texts(&merged), [expected_text, None]);
+        assert!(get_history(&merged).has_conflict());
+    }
+}
+
+proptest! {
+    #[test]
+    fn renewal_changes_only_the_rank(edits in generate_edits(), rollback_count in 0..3, may_be_outdated: bool) {
+        let mut register = create_register(edits);
+        (0..rollback_count).for_each(|_| _ = roll_back(&mut register));
+        if get_texts(&register)[1].is_some() {
+            let request = create_request(&register, TemplateEdit::Unstage, 500);
+            apply_request(&mut register, &EditRequest { is_rollback: true, may_be_outdated, ..request });
+        }
+        let mut renewed = register.clone();
+        renewed.extend(renew_entries(&create_operator(), &register, NAME, 1000).unwrap());
+        for edit in [create_publication("l"), create_staging("l")] {
+            let merged = merge_concurrent_edit(&renewed, &register, edit, 900);
+            prop_assert_eq!(get_texts(&merged), get_texts(&register));
+        }
+        for _ in 0..3 {
+            let describe_state = |register| {
+                let history = get_history(register);
+                let texts = history.list_earlier_texts().into_iter();
+                let texts = Vec::from_iter(texts.map(|(version, entry)| (version, get_text(entry))));
+                (get_texts(register), history.current.version, texts, history.list_concurrent_edits().len())
+            };
+            prop_assert_eq!(describe_state(&renewed), describe_state(&register));
+            prop_assert_eq!(roll_back(&mut renewed), roll_back(&mut register));
+        }
+    }
+}

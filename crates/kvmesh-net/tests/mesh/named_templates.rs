@@ -266,6 +266,31 @@ fn removal_is_permanent_and_a_revocation_keeps_only_the_names_that_it_lists() {
 }
 
 #[test]
+fn later_command_for_a_name_wins_whichever_read_ends_first() {
+    for outage_ms in (4000..10_000).step_by(300) {
+        run_simulation(async {
+            let cluster = Cluster::start(LinkConfig::flat(5), 5).await;
+            cluster.publish_template(0, "text").await.unwrap();
+            let mesh = &cluster.meshes[4];
+            let name = name_text(mesh, "recipes", "soup").await;
+            cluster.network.apply_fault(&LinkFault::Partition(vec![4]));
+            let name_again = async {
+                sleep_seconds(2).await;
+                name_text(mesh, "recipes", "soup").await;
+            };
+            let end_outage = async {
+                tokio::time::sleep(std::time::Duration::from_millis(outage_ms)).await;
+                cluster.network.apply_fault(&LinkFault::Heal);
+            };
+            let (result, (), ()) =
+                futures::join!(withdraw_name(mesh, &name), name_again, end_outage);
+            result.unwrap();
+            assert!(is_listed(mesh, &name), "after an outage of {outage_ms} ms");
+        });
+    }
+}
+
+#[test]
 fn merge_brings_the_kept_names_that_precede_their_list() {
     run_simulation(async {
         let mut cluster = Cluster::start(LinkConfig::flat(9), 9).await;

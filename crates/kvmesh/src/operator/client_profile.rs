@@ -174,8 +174,19 @@ fn publish_profile(options: PublishOptions, output: Output) -> anyhow::Result<()
         sign_edit()?.change
     } else {
         // The edit that created it may be unconfirmed.
+        let entries = match session.has_signed(&heads[0]) {
+            true => heads.to_vec(),
+            false => {
+                let (key_pair, body) = (session.operator.key_pair(), heads[0].body().clone());
+                vec![
+                    session
+                        .register
+                        .renew_entry(key_pair, body, get_unix_time_ms())?,
+                ]
+            }
+        };
         Change {
-            entries: heads.to_vec(),
+            entries,
             ..edit.change
         }
     };

@@ -9,9 +9,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context;
+use kvmesh_core::codec::encode;
 use kvmesh_core::identity::{KeyPair, PublicKey};
 use kvmesh_log::zones::has_been_linked;
-use kvmesh_log::{Register, ZoneId};
+use kvmesh_log::{Entry, EntryId, Key, Register, ZoneId};
 use kvmesh_net::mesh::{KnownMembers, MeshView, SignedChange};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,7 @@ const VERSIONS_EXTENSION: &str = "versions";
 const EDITS_EXTENSION: &str = "pending-edits";
 /// Has the edits of releases up to 0.8.0. The program of 0.7.0 still uses it during an upgrade.
 const UNCONFIRMED_EXTENSION: &str = "unconfirmed";
+const SIGNED_EXTENSION: &str = "signed";
 const INVITATIONS_EXTENSION: &str = "invitations";
 const MEMBERS_EXTENSION: &str = "members";
 const REVOCATIONS_EXTENSION: &str = "revocations";
@@ -164,6 +166,16 @@ impl Journal {
             Some(edit) if edit.version > version => Ok(()),
             _ => self.save_unconfirmed_edit(name, None),
         }
+    }
+
+    /// Returns the last entry of `key` that this computer has submitted.
+    pub fn load_signed_id(&self, key: &Key) -> anyhow::Result<Option<EntryId>> {
+        self.load_entry(SIGNED_EXTENSION, &hex::encode(encode(key)))
+    }
+
+    pub fn save_signed_id(&self, entry: &Entry) -> anyhow::Result<()> {
+        let name = hex::encode(encode(&entry.body().key));
+        self.save_entry(SIGNED_EXTENSION, &name, Some(entry.id()))
     }
 
     /// Returns the file that each invitation was written to.

@@ -188,7 +188,7 @@ struct Submission {
 }
 
 /// Asks `question`, and confirms `rollout`. If that is in effect already, it only confirms its entry,
-/// which an interrupted command may have left unconfirmed.
+/// which an interrupted command may have left unconfirmed, or signs another computer's again.
 fn submit_rollout(
     session: &OperatorSession,
     kind: RolloutKind,
@@ -202,12 +202,12 @@ fn submit_rollout(
         _ => None,
     };
     let is_changed = current_entry.is_none();
-    let entry = match current_entry {
+    let entry = match current_entry.filter(|entry| session.has_signed(entry)) {
         Some(entry) => entry,
         None => {
-            options
-                .confirmation
-                .require_answer(&sanitize_text(question))?;
+            if is_changed {
+                (options.confirmation).require_answer(&sanitize_text(question))?;
+            }
             let key_pair = session.operator.key_pair();
             sign_rollout(
                 key_pair,

@@ -371,6 +371,22 @@ impl OperatorSession {
         self.update_site(site_wide_part)
     }
 
+    /// Whether this computer has signed the version and value of `head`. If not, even a command that
+    /// changes nothing must sign them, to outrank an unconfirmed edit that no read has found.
+    /// Signing them each time would let a periodic command grow the log without a limit.
+    pub fn has_signed(&self, head: &Entry) -> bool {
+        let (body, id) = (head.body(), self.journal.load_signed_id(&head.body().key));
+        let entry = id.ok().flatten().and_then(|id| self.register.get(&id));
+        entry.is_some_and(|entry| {
+            entry.body().version == body.version && !entry.body().value.conflicts_with(&body.value)
+        })
+    }
+
+    /// Whether the last read of the quorum may have failed.
+    pub fn may_be_outdated(&self) -> bool {
+        self.options.without_quorum
+    }
+
     /// Like [`Self::submit_change`], in this zone alone.
     pub fn confirm_change(&self, change: Change, base: Option<EditBase>) -> anyhow::Result<()> {
         self.submit_to_box(change.clone(), base)?;
@@ -391,6 +407,13 @@ impl OperatorSession {
             .entries
             .retain(|entry| !is_roster_key(&entry.body().key));
         warn_if_unsaved(self.replica.save_pending_change(&saved_part, &mut pending));
+        for entry in &change.entries {
+            if let Key::Template(_) | Key::ClientProfile(_) | Key::Rollout(_) = entry.body().key
+                && !self.register.contains(&entry.id())
+            {
+                warn_if_unsaved(self.journal.save_signed_id(entry));
+            }
+        }
         let result = self.wait_for_quorum(SAVE_MESSAGE, || {
             block_on(self.operator.submit_change(&self.client, &change, base))
         });

@@ -6,10 +6,10 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::Args;
 use kvmesh_log::templates::{
-    EditBase, EditRequest, RevisionId, SignedEdit, TemplateEdit, TemplateHistory, sign_edit,
-    sign_name_removal,
+    EditBase, EditRequest, RevisionId, SignedEdit, TemplateEdit, TemplateHistory, renew_entries,
+    sign_edit, sign_name_removal,
 };
-use kvmesh_log::{Change, Key, NameHash, Register};
+use kvmesh_log::{Change, Key, NameHash, Register, TextBlob};
 use kvmesh_net::operator::ChangeError;
 use serde::Serialize;
 use serde_json::json;
@@ -298,6 +298,7 @@ fn apply_action(
     let mut request = EditRequest {
         current_texts: texts.flatten().cloned().collect(),
         is_rollback: matches!(action, Action::Rollback(_)),
+        may_be_outdated: session.may_be_outdated(),
         last_signed_version: signed_version,
         ..EditRequest::new(
             register,
@@ -456,7 +457,8 @@ fn submit_edit(
     Ok(())
 }
 
-/// Submits the current entries again, because the edit that created them may be unconfirmed.
+/// Submits the current entries again, because the edit that created them may be unconfirmed. Renews
+/// those of another computer.
 fn confirm_current_version(
     session: &OperatorSession,
     view: &TemplateView,
@@ -468,12 +470,35 @@ fn confirm_current_version(
     };
     let (name, version) = (view.name.to_owned(), view.history.current.version);
     if !options.dry_run {
-        let mut change = Change::default();
-        for entry in view.history.iter_heads() {
-            change.blobs.extend(view.source.fetch_blob(entry)?);
-            change.entries.push(entry.clone());
+        let (mut change, register) = (Change::default(), &view.source.register);
+        let head = register.get_effective(&Key::Template(NameHash::compute(&name)));
+        if head.is_some_and(|head| session.has_signed(head)) {
+            for entry in view.history.iter_heads() {
+                change.blobs.extend(view.source.fetch_blob(entry)?);
+                change.entries.push(entry.clone());
+            }
+            session.submit_change(change, None)?;
+        } else {
+            change.entries = renew_entries(
+                session.operator.key_pair(),
+                register,
+                &name,
+                get_unix_time_ms(),
+            )?;
+            let create_blob = |text: &Arc<str>| {
+                TextBlob {
+                    name: name.clone(),
+                    text: text.clone(),
+                }
+                .encode()
+            };
+            change.blobs.extend(
+                view.get_served_text()
+                    .filter(|_| action == "publish")
+                    .map(create_blob),
+            );
+            session.submit_change(change, Some(EditBase::new(register, &name)))?;
         }
-        session.submit_change(change, None)?;
     }
     Ok(EditResult {
         message: format!(

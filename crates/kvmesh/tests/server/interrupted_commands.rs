@@ -3,6 +3,7 @@
 use std::process::Output;
 
 use futures::executor::block_on;
+use kvmesh_log::rollouts::{RolloutKind, get_rollout};
 use kvmesh_log::templates::TemplateEdit;
 use kvmesh_log::{Change, Key, SetPhase, ZoneId};
 use kvmesh_net::operator::{Request, fetch_snapshot, restore_change};
@@ -156,4 +157,54 @@ fn proposal_is_restored_only_with_its_completion() {
             assert_eq!(fetch_register().contains(&entry.id()), is_restored);
         }
     }
+}
+
+#[test]
+fn redundant_command_outranks_an_earlier_unconfirmed_one_and_signs_only_once() {
+    let (test_box, key_option) = start_box_with_history();
+    let other_key_option = test_box.write_operator_key_as("other.key");
+    let [path, other_path] = ["bad", "worse"].map(|text| test_box.write_file(text, text));
+    let get_log_length = || block_on(fetch_snapshot(&test_box)).unwrap().register.len();
+    // The resident's own setting keeps the box from restarting.
+    test_box.run_json_command(&[
+        "rollout",
+        "config",
+        "cache.budget_bytes=700000000",
+        "--yes",
+        &key_option,
+    ]);
+    test_box.run_json_command(&["rollout", "pause", "--yes", &key_option]);
+    for (failed_command, redundant_command) in [
+        (
+            &["template", "publish", &other_path, "--name=house"][..],
+            &["template", "publish", &path, "--name=house"][..],
+        ),
+        (&["rollout", "resume"], &["rollout", "pause"]),
+    ] {
+        let arguments = [failed_command, &["--yes", &key_option]].concat();
+        get_error(run_with_proxy(&test_box, &arguments, |request| {
+            !matches!(request, Request::Submit { .. })
+        }));
+        let arguments = [redundant_command, &["--yes", &other_key_option]].concat();
+        assert_eq!(test_box.run_json_command(&arguments)["is_changed"], false);
+        let log_length = get_log_length();
+        test_box.run_json_command(&arguments);
+        assert_eq!(get_log_length(), log_length);
+    }
+    // This restores the failed commands' entries.
+    test_box.run_json_command(&["quorum", "update", &key_option]);
+    assert_eq!(show_template(&test_box)["text"], "bad");
+    let register = block_on(fetch_snapshot(&test_box)).unwrap().register;
+    assert_eq!(
+        register
+            .list_heads(&Key::Rollout(RolloutKind::Config))
+            .len(),
+        2
+    );
+    assert!(
+        get_rollout(&register, RolloutKind::Config)
+            .unwrap()
+            .1
+            .is_paused
+    );
 }

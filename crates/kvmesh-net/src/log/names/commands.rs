@@ -8,7 +8,7 @@ use kvmesh_log::quorum::NoQuorum;
 use kvmesh_log::{Change, Entry, EntryId, Register, Value};
 use rand::RngExt;
 use tokio::sync::MappedMutexGuard;
-use tokio::sync::MutexGuard;
+use tokio::sync::{MutexGuard, OwnedMutexGuard};
 use tokio::time::sleep;
 
 use super::Names;
@@ -57,11 +57,13 @@ impl Names {
         issued_unix_ms: u64,
     ) -> Result<NamedTemplate, NamingError> {
         let template = NamedTemplate::new(title, text)?;
+        let guard = self.lock_name(template.name()).await;
         let read_result = self.log().read_quorum(READ_TIMEOUT, true).await;
         let mut command = SavedCommand::new(template.name(), issued_unix_ms, read_result.is_ok());
         command.template = Some(template.clone());
         command.is_naming = true;
         self.append_command(&mut command).await?;
+        drop(guard);
         self.confirm_command(command).await?;
         Ok(template)
     }
@@ -82,6 +84,7 @@ impl Names {
         name: &str,
         issued_unix_ms: u64,
     ) -> Result<SavedCommand, NamingError> {
+        let _guard = self.lock_name(name).await;
         let read_result = self.log().read_quorum(READ_TIMEOUT, true).await;
         let mut command = SavedCommand::new(name, issued_unix_ms, read_result.is_ok());
         let selected = self.read_template(name).await.ok().flatten();
@@ -100,13 +103,30 @@ impl Names {
             }
             let result = self.log().confirm(&command.entry_ids).await;
             result.map_err(NamingError::Unconfirmed)?;
-            if command.has_read_quorum || !self.is_outranked(&command) {
+            if command.has_read_quorum {
+                return Ok(());
+            }
+            let _guard = self.lock_name(&command.name).await;
+            if !self.is_outranked(&command) {
                 return Ok(());
             }
             // The confirmation has merged an earlier command of another disk, and a clock was wrong.
             command.has_read_quorum = true;
             self.append_command(&mut command).await?;
         }
+    }
+
+    /// An entry supersedes all that precede it, and reads can end in any order. So the commands for
+    /// `name` take this lock before their reads, and get it in their order of arrival.
+    async fn lock_name(&self, name: &str) -> OwnedMutexGuard<()> {
+        let lock = {
+            let mut locks = self.0.command_locks.lock();
+            locks.retain(|_, lock| lock.strong_count() > 0);
+            let lock = locks.get(name).and_then(Weak::upgrade).unwrap_or_default();
+            locks.insert(name.to_owned(), Arc::downgrade(&lock));
+            lock
+        };
+        lock.lock_owned().await
     }
 
     /// Whether `command` is not in effect, although no entry of the register supersedes it.

@@ -41,6 +41,8 @@ struct Inner {
     /// Of each blob that has been read. The texts stay on flash.
     headers: Mutex<BTreeMap<BlobRef, Header>>,
     former_names: Mutex<BTreeMap<String, FormerName>>,
+    /// By name, for the commands that have yet to be signed.
+    command_locks: Mutex<BTreeMap<String, Weak<tokio::sync::Mutex<()>>>>,
     /// Held from the signing of an entry until it is on flash. `None` until the first command.
     budget: tokio::sync::Mutex<Option<budget::AuthorBudget>>,
     /// By name, the token of the command that was signed last, while that waits.
@@ -54,6 +56,7 @@ impl Names {
             key_pair,
             headers: Mutex::default(),
             former_names: Mutex::default(),
+            command_locks: Mutex::default(),
             budget: Default::default(),
             latest_commands: Mutex::default(),
         }))
