@@ -16,11 +16,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use kvmesh_core::identity::KeyPair;
-use kvmesh_log::Change;
 use kvmesh_log::client_profiles::sign_profile;
 use kvmesh_log::rollouts::{Rollout, RolloutKind, sign_rollout};
 use kvmesh_log::templates::{EditBase, EditRequest, TemplateEdit, sign_edit};
 use kvmesh_log::zones::list_zones;
+use kvmesh_log::{Change, Entry};
 use kvmesh_records::{KnownMembers, MeshView};
 use parking_lot::Mutex;
 
@@ -51,6 +51,8 @@ pub struct Operator {
     unconfirmed_edits: Arc<Mutex<BTreeMap<String, (TemplateEdit, Change)>>>,
     /// The review of old closures expels none of these.
     pub known_members: Arc<KnownMembers>,
+    /// The entries of sets that a recovery replaces even if its box lacks them, newest first.
+    pub known_sets: Arc<[Arc<Entry>]>,
 }
 
 impl Deref for Operator {
@@ -75,6 +77,7 @@ impl Operator {
             edit_count: Arc::default(),
             unconfirmed_edits: Arc::default(),
             known_members: Arc::default(),
+            known_sets: Arc::default(),
         }
     }
 

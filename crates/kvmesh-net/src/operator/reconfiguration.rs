@@ -19,6 +19,8 @@ use crate::log::QUORUM_TIMEOUT;
 
 /// Of one [`Request::Probe`].
 pub const MAX_PROBED_BOX_COUNT: usize = 128;
+/// Keeps a recovery's `supersedes` within an entry's limit.
+const MAX_ABSENT_SET_COUNT: usize = 128;
 
 impl Operator {
     /// Names the set that [`select_members`] selects, unless that is in effect, and then reviews the
@@ -113,8 +115,11 @@ impl Operator {
         target
             .send_request(Request::Transfer(members.clone()))
             .await?;
-        let parents = register.list_heads(&Key::Quorum(snapshot.zone));
-        self.complete_set(target, snapshot.zone, &members, parents)
+        let mut parents = register.list_heads(&Key::Quorum(snapshot.zone)).to_vec();
+        // A returning box may have any of them as its head.
+        let absent_sets = (self.known_sets.iter()).filter(|set| !register.contains(&set.id()));
+        parents.extend(absent_sets.take(MAX_ABSENT_SET_COUNT).cloned());
+        self.complete_set(target, snapshot.zone, &members, &parents)
             .await
     }
 

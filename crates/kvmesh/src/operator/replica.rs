@@ -79,8 +79,14 @@ impl Replica {
 
     /// Returns `None` if `blob` is absent or damaged.
     pub fn read_blob(&self, blob: &BlobRef) -> anyhow::Result<Option<Bytes>> {
-        let bytes = read_file(&self.get_blob_path(blob))?;
-        Ok(bytes.filter(|bytes| BlobRef::compute(bytes) == *blob))
+        let path = self.get_blob_path(blob);
+        Ok(read_file(&path)?.filter(|bytes| {
+            let is_intact = BlobRef::compute(bytes) == *blob;
+            if !is_intact {
+                eprintln!("warning: ignoring the damaged file {}", path.display());
+            }
+            is_intact
+        }))
     }
 
     /// Saves `change` before its submission. Adds its new entries to `pending`, also if it fails.
@@ -158,15 +164,26 @@ impl Replica {
             |id| snapshot.register.contains(id),
             |blob| snapshot.missing_blobs.contains(blob),
         ) {
-            let mut change = Change::from(entry);
-            if let Some(blob) = blob {
-                // Without its text, an entry would only make the template unavailable.
-                let Some(bytes) = self.read_blob(&blob)? else {
+            let bytes = blob.map(|blob| self.read_blob(&blob)).transpose()?;
+            if bytes == Some(None) {
+                // The box must still learn that its text is replaced. Only a blob proves an imported entry.
+                let is_effective = register.get_effective(&entry.body().key) == Some(&entry);
+                if !is_effective || snapshot.register.contains(&entry.id()) {
                     continue;
-                };
-                change.blobs.push(bytes);
+                }
+                eprintln!(
+                    "warning: neither this computer nor the box has the text of version {} of a template or client profile; \
+                     if `kvmesh template show` or `kvmesh client show` keeps failing, publish that file again",
+                    entry.body().version
+                );
+                if entry.is_imported() {
+                    continue;
+                }
             }
-            changes.push(change);
+            changes.push(Change {
+                blobs: Vec::from_iter(bytes.flatten()),
+                ..entry.into()
+            });
         }
         Ok(changes)
     }

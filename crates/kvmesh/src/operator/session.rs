@@ -182,6 +182,9 @@ impl OperatorSession {
 
     /// Fails if the box is unfit for a change. The inner result is that of the quorum read.
     fn check_box(&mut self, reads_quorum: bool) -> anyhow::Result<Result<(), ChangeError>> {
+        let replica = self.replica.load_register()?;
+        let sets = replica.list_history(&Key::Quorum(self.zone)).into_iter();
+        self.operator.known_sets = sets.cloned().collect();
         let read_quorum = |session: &Self| match reads_quorum {
             true => session.read_quorum(&[]),
             false => Ok(()),

@@ -5,7 +5,7 @@ use std::process::Output;
 use futures::executor::block_on;
 use kvmesh_log::rollouts::{RolloutKind, get_rollout};
 use kvmesh_log::templates::TemplateEdit;
-use kvmesh_log::{Change, Key, SetPhase, ZoneId};
+use kvmesh_log::{Change, Key, NameHash, SetPhase, ZoneId};
 use kvmesh_net::operator::{Request, fetch_snapshot, restore_change};
 use serde_json::{Value, json};
 
@@ -207,4 +207,59 @@ fn redundant_command_outranks_an_earlier_unconfirmed_one_and_signs_only_once() {
             .1
             .is_paused
     );
+}
+
+/// Returns a box of the same operator that has no log.
+fn start_blank_box() -> TestBox {
+    TestBox::start_member("2A", None)
+}
+
+#[test]
+fn recovery_replaces_the_sets_that_only_this_computer_knows() {
+    let (lost_box, key_option) = start_box_with_history();
+    let test_box = start_blank_box();
+    test_box.run_json_command(&[
+        "quorum",
+        "recover",
+        "--accept-members",
+        "--yes",
+        &key_option,
+    ]);
+    let mut snapshot = block_on(fetch_snapshot(&test_box)).unwrap();
+    let expected_sets = snapshot.get_active_sets();
+    let lost_register = block_on(fetch_snapshot(&lost_box)).unwrap().register;
+    snapshot.register.extend(lost_register.iter().cloned());
+    assert_eq!(snapshot.get_active_sets(), expected_sets);
+}
+
+#[test]
+fn recovery_restores_an_edit_whose_text_is_damaged() {
+    let (lost_box, key_option) = start_box_with_history();
+    let replica_path = lost_box.directory.path().join("operator.key.replica");
+    for path in replica_path
+        .read_dir()
+        .unwrap()
+        .map(|file| file.unwrap().path())
+    {
+        if path.extension().unwrap() == "blob" && std::fs::read(&path).unwrap().ends_with(b"bad") {
+            std::fs::write(path, "damaged").unwrap();
+        }
+    }
+    let test_box = start_blank_box();
+    let recover = [
+        "quorum",
+        "recover",
+        "--accept-members",
+        "--yes",
+        &key_option,
+    ];
+    let (_, stderr) = test_box.run_text_command(&recover);
+    assert!(stderr.contains("the text of version 2"), "{stderr}");
+    let snapshot = block_on(fetch_snapshot(&test_box)).unwrap();
+    let head = snapshot
+        .register
+        .get_effective(&Key::Template(NameHash::compute("house")));
+    assert_eq!(snapshot.missing_blobs, Vec::from_iter(head.unwrap().blob()));
+    test_box.publish_text("bad", &[&key_option, "--accept-members"]);
+    assert_eq!(show_template(&test_box)["text"], "bad");
 }
