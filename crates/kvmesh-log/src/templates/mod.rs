@@ -181,7 +181,8 @@ fn is_same_edit(left: &Entry, right: &Entry) -> bool {
     (left.body().version, left.body().nonce) == (right.body().version, right.body().nonce)
 }
 
-/// Whether `entry` ends a staging on behalf of a publication that `register` lacks, or that fails `is_usable`.
+/// Whether `entry` ends a staging on behalf of a publication that `register` lacks, or that fails
+/// `is_usable`. A later publication stands in for it, because boxes delete old texts.
 fn is_incomplete_end(
     register: &Register,
     entry: &Entry,
@@ -192,7 +193,10 @@ fn is_incomplete_end(
         return false;
     };
     let publications = register.list_entries(&Key::Template(name));
-    !(publications.iter()).any(|other| is_same_edit(other, entry) && is_usable(other))
+    let is_later = |other: &Entry| other.body().version > entry.body().version;
+    !publications.iter().any(|other| is_same_edit(other, entry))
+        || !(publications.iter())
+            .any(|other| (is_same_edit(other, entry) || is_later(other)) && is_usable(other))
 }
 
 /// Whether `publication` is later than the staged text, which it may not have seen. A staging that

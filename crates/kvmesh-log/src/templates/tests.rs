@@ -586,3 +586,24 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn dropped_staging_stays_dropped_once_the_text_of_its_publication_is_deleted() {
+    let mut register = Register::default();
+    // Its clock is ahead.
+    let request = create_request(&register, create_staging("a"), 1000);
+    apply_request(&mut register, &request);
+    apply_edits(&mut register, [create_publication("b")]);
+    // 0.8.0 signed no further end.
+    let request = create_request(&register, create_publication("c"), 10);
+    let edit = sign_edit(&create_operator(), &register, &request).unwrap();
+    register.extend(edit.change.entries.into_iter().take(1));
+    let deleted_text = create_blob("b").compute_ref();
+    let is_available = |entry: &Entry| entry.body().value.get_text_ref() != Some(deleted_text);
+    let served =
+        TemplateEntries::select_available(&register, NameHash::compute(NAME), is_available);
+    assert_eq!(
+        [served.text, served.staged_text].map(|entry| entry.map(get_text)),
+        [Some("c"), None]
+    );
+}
