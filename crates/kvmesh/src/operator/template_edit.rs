@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::Args;
 use kvmesh_log::templates::{
-    EditBase, EditRequest, RevisionId, SignedEdit, TemplateEdit, TemplateHistory, renew_entries,
-    sign_edit, sign_name_removal,
+    EditBase, EditRequest, RevisionId, SignedEdit, TemplateEdit, TemplateEntries, TemplateHistory,
+    list_template_names, renew_entries, sign_edit, sign_name_removal,
 };
 use kvmesh_log::{Change, Key, NameHash, Register, TextBlob};
 use kvmesh_net::operator::ChangeError;
@@ -207,6 +207,21 @@ pub fn remove_named_template(
 pub fn republish_templates(options: &EditOptions, output: Output) -> anyhow::Result<()> {
     let session = OperatorSession::open(&options.change_options, true)?;
     let templates = create_source(&session, session.register.clone()).fetch_templates()?;
+    // Only its text has a template's name.
+    let names = list_template_names(&session.register).into_iter();
+    let template_count = names
+        .filter(|name| !TemplateEntries::new(&session.register, *name).is_empty())
+        .count();
+    let missing_count = template_count.saturating_sub(templates.len());
+    let describe_missing_texts = || {
+        format!(
+            "neither this computer nor the box has a text of {missing_count} of the {template_count} templates; repeat the command in a few seconds, or use another box"
+        )
+    };
+    ensure!(
+        missing_count == 0 || !templates.is_empty(),
+        describe_missing_texts()
+    );
     ensure!(
         !templates.is_empty(),
         "no template is published; see `kvmesh template publish --help`"
@@ -248,6 +263,11 @@ pub fn republish_templates(options: &EditOptions, output: Output) -> anyhow::Res
         }
         submitted_names.push(&template.name);
     }
+    ensure!(
+        missing_count == 0,
+        "{}; this command has handled only {submitted_names:?}",
+        describe_missing_texts()
+    );
     if let Some(error) = first_error {
         submitted_names.retain(|name| results.iter().all(|result| result.name != **name));
         return Err(error.context(format!(

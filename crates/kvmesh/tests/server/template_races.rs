@@ -127,6 +127,22 @@ fn rollback_is_refused_through_a_box_that_lacks_the_previous_text() {
 }
 
 #[test]
+fn republication_reports_a_template_without_its_text() {
+    let mut test_box = TestBox::start_member("1A", None);
+    let [first_key, second_key] =
+        ["first.key", "second.key"].map(|name| test_box.write_operator_key_as(name));
+    test_box.publish_text("damaged text", &[&first_key]);
+    test_box.publish_text("roses", &[&first_key, "--name=garden"]);
+    damage_texts(&mut test_box, "damaged");
+    let republish = ["template", "republish", "--yes", &second_key];
+    test_box.assert_failure(&republish, "a text of 1 of the 2 templates");
+    assert_eq!(
+        test_box.run_json_command(&["template", "show", "garden"])["version"],
+        2
+    );
+}
+
+#[test]
 fn rollback_skips_the_edits_of_another_computer_that_replaced_no_text() {
     let test_box = TestBox::start_member("1A", None);
     let [first_key, second_key] =
