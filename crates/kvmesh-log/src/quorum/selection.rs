@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use kvmesh_core::identity::NodeId;
 
-use super::sizes::{MAX_SET_SIZE, compute_write_size};
+use super::sizes::{MAX_SET_SIZE, MIN_COPY_COUNT, compute_write_size};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate {
@@ -27,9 +27,13 @@ pub fn select_members(current_members: &BTreeSet<NodeId>, candidates: &[Candidat
         .partition(|candidate| candidate.is_responsive);
     selected.sort_by_key(|candidate| (!candidate.is_confirmed, !is_current(candidate)));
     selected.truncate(MAX_SET_SIZE);
+    // With fewer, every usable set needs other boxes, so dropping a member would only weaken it.
+    let has_enough_confirmed = count_confirmed(&selected) >= MIN_COPY_COUNT;
     // Before the first closure, no box is more trustworthy than another.
     if candidates.iter().any(|candidate| candidate.is_confirmed) {
-        while can_unconfirmed_block(&selected) && !selected.last().is_some_and(is_current) {
+        while can_unconfirmed_block(&selected)
+            && (has_enough_confirmed || !selected.last().is_some_and(is_current))
+        {
             selected.pop();
         }
     }
@@ -41,6 +45,9 @@ pub fn select_members(current_members: &BTreeSet<NodeId>, candidates: &[Candidat
             && compute_write_size(set_size) <= responsive_count
         {
             selected.push(candidate);
+            if has_enough_confirmed && can_unconfirmed_block(&selected) {
+                selected.pop();
+            }
         }
     }
     let mut members: Vec<_> = selected.iter().map(|candidate| candidate.id).collect();
@@ -50,8 +57,11 @@ pub fn select_members(current_members: &BTreeSet<NodeId>, candidates: &[Candidat
 
 /// Whether a write quorum of `set` needs a box of an open invitation.
 fn can_unconfirmed_block(set: &[&Candidate]) -> bool {
-    let confirmed_count = set.iter().filter(|member| member.is_confirmed).count();
-    !set.is_empty() && confirmed_count < compute_write_size(set.len())
+    !set.is_empty() && count_confirmed(set) < compute_write_size(set.len())
+}
+
+fn count_confirmed(set: &[&Candidate]) -> usize {
+    set.iter().filter(|member| member.is_confirmed).count()
 }
 
 #[cfg(test)]
@@ -119,6 +129,16 @@ mod tests {
             assert_eq!(actual_count, usize::from(confirmed_count).min(MAX_SET_SIZE));
             assert!(actual_count >= compute_write_size(set.len()), "{set:?}");
         }
+    }
+
+    #[test]
+    fn members_of_an_open_invitation_lose_their_seats_once_they_could_block() {
+        for silent in [0..0, 3..4, 3..5] {
+            let set = select_indexes(5, 0..6, 0..3, silent);
+            assert!(set.starts_with(&[0, 1, 2]), "{set:?}");
+            assert!(compute_write_size(set.len()) <= 3, "{set:?}");
+        }
+        assert_eq!(select_indexes(9, 0..9, 0..2, 0..0), Vec::from_iter(0..9));
     }
 
     #[test]

@@ -10,7 +10,7 @@ use kvmesh_log::quorum::{
 };
 use kvmesh_log::roster::plan_review;
 use kvmesh_log::{Change, Entry, EntryBody, EntryId, Key, SetPhase, Value, ZoneId};
-use kvmesh_records::MeshView;
+use kvmesh_records::{Member, MeshView};
 
 use super::Operator;
 use super::protocol::{ChangeError, ChangeTarget, Request};
@@ -44,7 +44,11 @@ impl Operator {
         let zone = snapshot.zone;
         let settled_members = active.get_settled_set().map(|set| &set.members);
         let box_ids = Vec::from_iter(view.get_members().iter().map(|member| member.id));
-        if settled_members == Some(&box_ids) {
+        // Otherwise, a closure may have made some members less trustworthy than the others.
+        let is_confirmed = |member: &Arc<Member>| view.is_invitation_closed(&member.invitation);
+        let is_uniform = (view.get_members().windows(2))
+            .all(|pair| is_confirmed(&pair[0]) == is_confirmed(&pair[1]));
+        if settled_members == Some(&box_ids) && is_uniform {
             return Ok(());
         }
         let current_members = active.collect_members();
