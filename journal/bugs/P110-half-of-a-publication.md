@@ -15,5 +15,10 @@ But it had seen no staging to end, so the earlier staged text stayed staged. Tha
 
 The fuzzer compares both texts together again. Seed 27 then still failed: both entries had spread, and only the text was lost. So a box that lacks a publication's text also ignores its second entry.
 
-Rejected: one entry that lists the stagings that it supersedes, because history and rollback read each key's own chain; and always signing the second entry, which doubles the log and flags a conflict for each concurrent staging.
-A concurrent staging with a higher version, after further unseen edits, stays staged. It has no effect until it is activated.
+Rejected: one entry that lists the stagings that it supersedes, because history and rollback read each key's own chain.
+
+## The remainder
+
+A concurrent staging with a higher version, after further unseen edits, stayed staged. An independent test then activated it: `quorum/earlier_staging_survives_publication`.
+So a publication or removal now [always signs](../asserted-values.md) the second entry, which the first fix had rejected. It doubles a publication's entries, and flags each concurrent staging as a conflict.
+The comparison of versions stays for the entries of 0.8.0. The test is `later_edit_ends_any_number_of_concurrent_stagings`.

@@ -1,0 +1,21 @@
+# A command signs every value that it asserts
+
+The manual promises that the latest of concurrent edits applies. The register compares times only within one key, and commands omitted the keys that they did not change.
+No read can show that no unconfirmed edit exists, so such an edit later decided those keys (W546, P110, W743).
+
+| Option | Outcome |
+| --- | --- |
+| Order the two keys of a template when reading them | Boxes of 0.8.0 would serve another text. `ends_staging` tried that, and left P110's remainder |
+| Let the time outrank supersession | A wrong clock would beat causality |
+| Sign both keys in every edit | A staging through an outdated box would restore a replaced text |
+| **Sign the keys whose values the command's result states** | No change on the boxes. Two entries per publication instead of one |
+
+A command that changes nothing also states a value, so it signs that again. The entries keep their version and nonce, so the history and the next rollback stay the same; a property test compares them.
+
+| A command that changes nothing | Outcome |
+| --- | --- |
+| Never signs | W743 |
+| Always signs | No box ever deletes an operator's entry. An hourly `publish` of one file would add 17,520 a year, to a log in which 20,000 already delay a new box |
+| **Signs once per computer and version** | A periodic command adds nothing. Another computer's failed edit still wins if it falls between two such commands of one computer |
+
+In that last case, the result is that of the failed command running last, which its exit status permits, but not the order of the clocks.
