@@ -309,8 +309,12 @@ fn merge_brings_the_kept_names_that_precede_their_list() {
             }
             revoke_keeping_names(&cluster, 0, author).await;
         }
+        cluster.network.get_disk(2).delete_files("");
         cluster.start_box(2).await;
         let mesh = &cluster.meshes[2];
+        cluster
+            .wait_until(2..3, 60, |mesh| mesh.get_members().len() > 1)
+            .await;
         mesh.log().merge_with(cluster.get_id(0)).await.unwrap();
         names.retain(|name| !mesh.names().has_name(name));
         assert_eq!(names, [""; 0]);
