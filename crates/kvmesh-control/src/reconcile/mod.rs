@@ -119,6 +119,7 @@ pub struct ReconcilerInput<'a> {
     pub get_loss_timeout: &'a dyn Fn(&NodeId) -> Duration,
     /// Changes with the log and the revocations.
     pub change_digest: u64,
+    /// Suspends the comparison with a near peer, and so the detection of an outage.
     pub is_joining: bool,
     /// Whether a join or a listing of the members is running.
     pub is_catching_up: bool,

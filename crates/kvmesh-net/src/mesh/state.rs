@@ -484,7 +484,8 @@ impl State {
             channel: ChannelState::default(),
             get_loss_timeout: &|_| Duration::ZERO,
             change_digest: self.records.revocation_digest(),
-            is_joining: self.is_joining,
+            // A current box must notice an outage, however long its joins last.
+            is_joining: self.is_joining && !self.currency.is_current(),
             is_catching_up: self.is_catching_up(),
             is_pulling_revocations: self.sync.is_pulling(SetKind::Revocations)
                 || self.sync.is_pulling(SetKind::Roster),

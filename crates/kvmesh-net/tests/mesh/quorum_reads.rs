@@ -327,3 +327,25 @@ fn box_that_has_never_joined_confirms_no_revocation_alone() {
         }
     });
 }
+
+/// The join address still identifies itself to a revoked box, so each of its joins lasts long.
+#[test]
+fn box_that_is_cut_off_during_a_join_notices_the_outage() {
+    for delay_s in 0..12 {
+        run_simulation(async {
+            let mut cluster = Cluster::start(kvmesh_sim::LinkConfig::flat(7), 7).await;
+            cluster.publish_template(0, "text").await.unwrap();
+            let indices = Vec::from_iter(0..7);
+            cluster.kill_boxes(&indices);
+            cluster.start_boxes(&indices).await;
+            expect_current_text(&cluster.meshes[3], "text").await;
+            sleep_seconds(delay_s).await;
+            cluster.revoke_box(0, 3).await;
+            sleep_seconds(50).await;
+            assert!(
+                !cluster.meshes[3].currency().is_current(),
+                "delay of {delay_s} s"
+            );
+        });
+    }
+}
