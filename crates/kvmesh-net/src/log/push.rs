@@ -5,12 +5,24 @@
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::sync::{MAX_OFFERED_ID_COUNT, Offer, Request, SetDigest, Summary};
-use kvmesh_log::{BlobRef, Entry, EntryId};
+use kvmesh_log::{BlobRef, Entry, EntryId, Register, Value};
 use tokio::sync::oneshot;
 
 use super::handle::Log;
 use super::replica::get_time;
 use super::task_state::PendingPush;
+
+/// Returns the blob of `ids`, if they are one entry or one publication. A request for it shows that
+/// the peer has that entry. If the peer lacks the publication's end of a staging, a comparison brings it.
+fn find_only_blob(register: &Register, ids: &[EntryId]) -> Option<BlobRef> {
+    let is_end =
+        |id| (register.get(id)).is_some_and(|entry| entry.body().value == Value::StagingEnd);
+    match ids {
+        [id] => register.get(id)?.blob(),
+        [id, end] | [end, id] if is_end(end) => register.get(id)?.blob(),
+        _ => None,
+    }
+}
 
 impl Log {
     /// Returns whether `peer` has acknowledged the push.
@@ -20,10 +32,9 @@ impl Log {
         let request = {
             let mut replica = self.lock_replica();
             let summary = replica.create_summary(peer);
-            let entry = ids.first().filter(|_| ids.len() == 1);
             let push = PendingPush {
                 summary: summary.clone(),
-                blob: entry.and_then(|id| replica.register.get(id)?.blob()),
+                blob: find_only_blob(&replica.register, ids),
                 _sender: sender,
             };
             self.inner.pending_pushes.lock().insert(peer, push);
@@ -56,14 +67,14 @@ impl Log {
     ) -> Option<Summary> {
         let previous_digest = self.get_digest();
         self.lock_replica().machine.record_push(peer, get_time());
-        let is_single_entry = matches!(&offer, Offer::Entries(entries) if entries.len() == 1);
+        let is_inline = matches!(&offer, Offer::Entries(_));
         let ids = self.receive_offer(peer, summary, offer);
         if self.acknowledge_push(peer, |push| push.summary == *summary) {
             return None;
         }
         let mut replica = self.lock_replica();
-        let blob = ids.first().and_then(|id| replica.register.get(id)?.blob());
-        let requests_blob = is_single_entry
+        let blob = find_only_blob(&replica.register, &ids);
+        let requests_blob = is_inline
             && summary.digest != previous_digest
             && summary.digest == replica.machine.digest()
             && blob.is_some_and(|blob| replica.downloads.is_only_download(&peer, &blob));

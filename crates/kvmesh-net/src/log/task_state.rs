@@ -49,7 +49,7 @@ pub(super) type PendingPushes = BTreeMap<NodeId, PendingPush>;
 
 pub(super) struct PendingPush {
     pub summary: Summary,
-    /// Of the only entry.
+    /// Of the only entry or publication.
     pub blob: Option<BlobRef>,
     /// Dropping it acknowledges the push.
     pub _sender: oneshot::Sender<()>,
