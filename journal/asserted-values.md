@@ -19,3 +19,9 @@ A command that changes nothing also states a value, so it signs that again. The 
 | **Signs once per computer and version** | A periodic command adds nothing. Another computer's failed edit still wins if it falls between two such commands of one computer |
 
 In that last case, the result is that of the failed command running last, which its exit status permits, but not the order of the clocks.
+
+## The second entry's packets
+
+`series_of_publications_is_not_overtaken_by_floods` failed at first: each box received 301 packets for 30 publications, instead of 275. The first guesses, longer listings and offers by ID, were wrong: the counts of requests were equal.
+A histogram of packet sizes showed one more small response per box and publication. The request for a blob acknowledged only a push of a single entry. It now also covers a publication with its `StagingEnd`, which gives 276.
+A box of 0.8.0 that passes such a publication to a newer one gets no response, and sends its push a second time.
