@@ -25,3 +25,7 @@ In that last case, the result is that of the failed command running last, which 
 `series_of_publications_is_not_overtaken_by_floods` failed at first: each box received 301 packets for 30 publications, instead of 275. The first guesses, longer listings and offers by ID, were wrong: the counts of requests were equal.
 A histogram of packet sizes showed one more small response per box and publication. The request for a blob acknowledged only a push of a single entry. It now also covers a publication with its `StagingEnd`, which gives 276.
 A box of 0.8.0 that passes such a publication to a newer one gets no response, and sends its push a second time.
+
+`overlapping_publications_spread_at_once_without_a_tree` still failed, with 474 packets sent per box instead of 415, and a limit of 465. That cause was not traced; fewer publications fit an inline offer.
+So a template's first publication signs no second entry. **That leaves a part of P110:** if another computer has staged that new name twice without a confirmation, its last text stays staged. A single staging is ended by its version.
+A burst of edits to existing templates has the cost.

@@ -20,5 +20,5 @@ Rejected: one entry that lists the stagings that it supersedes, because history 
 ## The remainder
 
 A concurrent staging with a higher version, after further unseen edits, stayed staged. An independent test then activated it: `quorum/earlier_staging_survives_publication`.
-So a publication or removal now [always signs](../asserted-values.md) the second entry, which the first fix had rejected. It doubles a publication's entries, and flags each concurrent staging as a conflict.
+So a publication or removal now [always signs](../asserted-values.md) the second entry, which the first fix had rejected, except for a template's first version. It doubles a publication's entries, and flags each concurrent staging as a conflict.
 The comparison of versions stays for the entries of 0.8.0. The test is `later_edit_ends_any_number_of_concurrent_stagings`.
