@@ -179,6 +179,8 @@ enum Uplink {
     Blocked,
     /// Drops what exceeds 10 kbit/s. Slow radios would instead take the airtime of all boxes.
     Slow,
+    /// Like `Slow`, with 5 kbit/s. A minute passes 45.5 KB, and the tests' text has 49 KB of entropy.
+    HalfRate,
     Lossy,
 }
 
@@ -188,7 +190,10 @@ fn set_uplink(cluster: &Cluster, seed: u64, holders: &[usize], uplink: Uplink) {
     let mut rng = StdRng::seed_from_u64(seed);
     let mut limiter = RateLimiter::new(BudgetLimit {
         burst: 8000.0,
-        refill_per_s: 10_000.0 / 8.0,
+        refill_per_s: match uplink {
+            Uplink::HalfRate => 5000.0 / 8.0,
+            _ => 10_000.0 / 8.0,
+        },
     });
     cluster.network.set_packet_filter(move |packet| {
         let [is_from_holder, is_to_holder] =
@@ -197,7 +202,9 @@ fn set_uplink(cluster: &Cluster, seed: u64, holders: &[usize], uplink: Uplink) {
         is_from_holder == is_to_holder
             || match uplink {
                 Uplink::Blocked => is_to_holder || size_bytes < 1000,
-                Uplink::Slow => is_to_holder || limiter.try_spend((), size_bytes as f64),
+                Uplink::Slow | Uplink::HalfRate => {
+                    is_to_holder || limiter.try_spend((), size_bytes as f64)
+                }
                 Uplink::Lossy => !rng.random_bool(0.7),
             }
     });
@@ -242,6 +249,8 @@ fn running_group_behind_a_slow_link_inserts_no_replaced_text() {
     for (box_count, uplink) in [
         (9, Uplink::Slow),
         (30, Uplink::Slow),
+        (9, Uplink::HalfRate),
+        (30, Uplink::HalfRate),
         (9, Uplink::Lossy),
         (30, Uplink::Lossy),
     ] {
@@ -253,9 +262,9 @@ fn running_group_behind_a_slow_link_inserts_no_replaced_text() {
             let (_, other_indices) = edit_behind_uplink(&cluster, seed, edit, uplink).await;
             cluster.start_box(other_indices[1]).await;
             cluster.set_nearby_groups(10);
-            // At 70 % loss, the text may have crossed by now.
+            // Over the other uplinks, the text may have crossed by now.
             let has_text = has_template_text(&cluster.meshes[other_indices[0]], &text);
-            assert!(!has_text || matches!(uplink, Uplink::Lossy));
+            assert!(!has_text || !matches!(uplink, Uplink::HalfRate));
             count_refusals(&cluster.meshes, &text).await;
             cluster.network.set_packet_filter(|_| true);
             assert_eq!(count_refusals(&cluster.meshes, &text).await, 0);
