@@ -143,7 +143,8 @@ pub enum LoadError {
 /// allocates the weights if a box with a full context would exceed the memory.
 pub fn load_model(config: &LlamaConfig) -> Result<Model, LoadError> {
     ffi::configure_allocator();
-    let (info, tokenizer, session) = load_session(config)?;
+    let (info, tokenizer, session) =
+        ffi::report_assertions(&config.model_path, || load_session(config))?;
     ffi::release_free_memory();
     if let Some(reason) = &info.uncoded_state_reason {
         tracing::info!("state is not coded: {reason}");

@@ -1,6 +1,7 @@
 //! Safe wrappers of the llama.cpp C API. The `llama-cpp-2` crate lacks the abort callback.
 
 mod allocator;
+mod assertions;
 mod context;
 mod tensors;
 mod weights;
@@ -12,6 +13,7 @@ use std::sync::OnceLock;
 use llama_cpp_sys_2 as sys;
 
 pub use allocator::{configure_allocator, release_free_memory};
+pub use assertions::report_assertions;
 pub use context::{Context, DecodeOutcome, SCRATCH_SEQUENCE};
 pub use tensors::{TensorLayout, read_split_count, read_tensor_layouts};
 pub use weights::{SpecialToken, UnloadedWeights, Weights};
@@ -50,6 +52,7 @@ pub fn describe_cpu_features() -> &'static str {
     // SAFETY: `OnceLock` serializes these calls, which write global state.
     CPU_FEATURES.get_or_init(|| unsafe {
         sys::llama_log_set(Some(handle_log_line), std::ptr::null_mut());
+        assertions::install_assertion_handler();
         sys::llama_backend_init();
         copy_string(sys::llama_print_system_info()).unwrap_or_default()
     })

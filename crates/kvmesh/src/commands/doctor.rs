@@ -9,8 +9,8 @@ use super::status::list_identity_rows;
 use crate::client::ClientOptions;
 use crate::data_directory::{DirectoryLock, Endpoint, ModelFile};
 use crate::label::create_sort_key;
-use crate::model::load_model;
 use crate::operator::check_image_files;
+use crate::rollout::health_check::check_in_child;
 use crate::service_access::check_model_access;
 use crate::status::local::{LocalStatus, NeighborStatus};
 use crate::status::{Problem, ProblemKind};
@@ -124,10 +124,12 @@ fn diagnose_stopped_box(options: &ClientOptions) -> anyhow::Result<Option<Proble
         summary += &format!(", and {error}");
     } else if let Some(path) = config.model.path.as_ref().filter(|path| !path.is_file()) {
         summary += &format!(", and model.path {} is not a file", path.display());
-    } else if let Err(error) =
-        run_with_progress("Loading the model", || load_model(&config).map(drop))
-    {
-        summary += &format!(": {error:#}");
+    } else {
+        let program_path = std::env::current_exe()?;
+        let check_model = || check_in_child(&program_path, &config);
+        if let Err(failure) = run_with_progress("Loading the model", check_model) {
+            summary += &format!(": {failure}");
+        }
     }
     Ok(Some(Problem::new(ProblemKind::NotRunning, summary)))
 }

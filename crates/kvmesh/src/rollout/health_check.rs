@@ -71,7 +71,8 @@ pub fn check_in_child(program_path: &Path, config: &Config) -> CheckResult {
     let text = String::from_utf8_lossy(&output.stdout);
     serde_json::from_str(text.lines().last().unwrap_or_default()).unwrap_or_else(|_| {
         let message = format!(
-            "the process that loaded the model ended with {}, as after a crash or without enough memory",
+            "the process that loaded the model {} ended with {}, as after a crash or without enough memory",
+            config.model.path.clone().unwrap_or_default().display(),
             output.status
         );
         Err(Failure::new(FailureCause::Crashed, message))

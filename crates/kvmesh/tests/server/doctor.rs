@@ -3,6 +3,7 @@
 use rustix::process::Signal;
 use serde_json::Value;
 
+use crate::common::tiny_model::TinyModel;
 use crate::harness::{TestBox, wait_until};
 
 fn list_problems(test_box: &TestBox) -> Vec<Value> {
@@ -25,6 +26,22 @@ fn revoked_box_does_not_blame_the_network() {
     });
     let codes: Vec<_> = problems.iter().map(|problem| &problem["code"]).collect();
     assert_eq!(codes, ["not_admitted"]);
+}
+
+#[test]
+fn metadata_that_fails_an_assertion_is_reported_with_its_file() {
+    let mut test_box = TestBox::new();
+    let path = test_box.directory.path().join("damaged.gguf");
+    TinyModel::new(1).write_file(&path);
+    let mut content = std::fs::read(&path).unwrap();
+    let offset = content.windows(6).position(|text| text == b"<0x41>");
+    content[offset.unwrap()..][..6].copy_from_slice(b"<0x40>");
+    std::fs::write(&path, content).unwrap();
+    (test_box.config.lab.stand_in, test_box.config.model.path) = (None, Some(path));
+    assert_eq!(test_box.run_command(&["serve"]).status.code(), Some(1));
+    test_box.assert_failure(&["serve"], "damaged.gguf");
+    let summary = list_problems(&test_box)[0]["summary"].to_string();
+    assert!(summary.contains("damaged.gguf"), "{summary}");
 }
 
 #[test]
