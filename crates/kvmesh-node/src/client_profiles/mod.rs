@@ -77,7 +77,7 @@ impl ProfilePreparer {
             });
             let inputs = Some((
                 Vec::from_iter(sources.iter().map(|source| source.profile.clone())),
-                Vec::from_iter(texts.iter().map(|text| (text.is_staged, text.get_anchor()))),
+                Vec::from_iter(texts.iter().map(|text| (text.is_staged, text.text.clone()))),
             ));
             let has_sources = !sources.is_empty();
             if inputs != planned_inputs && (!has_sources || self.env.key_space.salt.get().is_some())

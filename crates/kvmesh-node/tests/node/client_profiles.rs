@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_clients::{DerivationOptions, Recording, derive_profile};
-use kvmesh_engine::{Message, Prompt, Role};
+use kvmesh_engine::stand_in::StandInConfig;
+use kvmesh_engine::{EngineProfile, Message, Prompt, Role};
 use kvmesh_node::{
     CompletionEvent, CompletionRequest, ProfileVersion, REBUILD_ALLOWANCE, TokenSources,
 };
@@ -221,6 +222,30 @@ fn staged_text_is_prepared_before_its_activation() {
         mesh.publish_template("house", &create_house_text("edit"))
             .await;
         assert!(send_command(&mesh, FLAT, "edit").await <= MAX_PRIVATE_TOKENS);
+    });
+}
+
+#[test]
+fn profile_is_prepared_again_after_an_edit_within_the_last_slice() {
+    run_simulation(async {
+        let settings = Settings {
+            cache_budget_bytes: 80_000_000,
+            engine: StandInConfig::default().with_profile(EngineProfile {
+                reuses_generated_state: true,
+                reuses_whole_slices: true,
+                ..EngineProfile::default()
+            }),
+            ..Settings::default()
+        };
+        let mesh = TestMesh::start(3, settings).await;
+        let create_text = |last_word| format!("{} {last_word}", create_house_text("rule"));
+        mesh.publish_template("house", &create_text("ten")).await;
+        publish_profile(&mesh, "voice", FLAT.tool_names).await;
+        sleep_seconds(600).await;
+        mesh.publish_template("house", &create_text("nine")).await;
+        sleep_seconds(600).await;
+        let (token_count, _) = ask_model(&mesh, "house", FLAT.create_request()).await;
+        assert!(token_count <= MAX_PRIVATE_TOKENS + 16, "{token_count}");
     });
 }
 
