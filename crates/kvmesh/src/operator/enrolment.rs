@@ -17,6 +17,7 @@ use super::invitation::InvitationFile;
 use crate::config_options::ConfigOptions;
 use crate::data_directory::{
     DirectoryLock, FORMER_NAMES_DIRECTORY, OPERATOR_PATH, STATE_DIRECTORY, erase_directories,
+    sync_ancestors,
 };
 use crate::label::parse_label;
 use crate::shared_texts::RESIDENT_DIRECTORY;
@@ -339,8 +340,12 @@ async fn save_json_file(
 }
 
 fn delete_invitation(path: &Path) -> anyhow::Result<()> {
-    std::fs::remove_file(path)
-        .with_context(|| format!("the box is enrolled, but cannot delete {}", path.display()))
+    let delete = || {
+        std::fs::remove_file(path)?;
+        // Otherwise the file returns if its drive is unplugged.
+        sync_ancestors(&std::path::absolute(path)?.with_file_name(""))
+    };
+    delete().with_context(|| format!("the box is enrolled, but cannot delete {}", path.display()))
 }
 
 /// The addresses of the invitation that enrolled this box. A box that has joined needs none.
