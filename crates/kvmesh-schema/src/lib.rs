@@ -19,7 +19,7 @@ use kvmesh_engine::EngineError;
 pub use grammar::{
     CallScanner, Grammar, MISSING_CALL_RULE, Scan, TokenSampler, accepts_bare_calls,
 };
-pub use numbers::replace_inexact_numbers;
+pub use numbers::{has_reformatted_number, replace_inexact_numbers};
 pub use process::SchemaProcess;
 pub use queue::ProcessQueue;
 pub use validation::{count_values, has_repeated_key};

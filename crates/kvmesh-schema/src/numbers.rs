@@ -5,10 +5,30 @@
 
 use std::borrow::Cow;
 
+use serde_json::Number;
+
 /// Replaces each integer beyond 64 bits, and each decimal that no `f64` prints as. Borrows `json` if
 /// it has none.
 pub fn replace_inexact_numbers(
     json: &str,
+    replace_number: impl FnMut(&str) -> String,
+) -> Cow<'_, str> {
+    replace_numbers(json, is_inexact, replace_number)
+}
+
+/// Whether a `Value` would print a number of `json` with other text, such as `3.10` as `3.1`.
+pub fn has_reformatted_number(json: &str) -> bool {
+    let is_reformatted = |number: &str| {
+        let printed_text = number.parse().map(|value: Number| value.to_string());
+        !printed_text.is_ok_and(|text| text == number)
+    };
+    let result = replace_numbers(json, is_reformatted, |_| String::new());
+    matches!(result, Cow::Owned(_))
+}
+
+fn replace_numbers(
+    json: &str,
+    is_selected: fn(&str) -> bool,
     mut replace_number: impl FnMut(&str) -> String,
 ) -> Cow<'_, str> {
     let (mut result, mut copied_bytes) = (String::new(), 0);
@@ -19,7 +39,7 @@ pub fn replace_inexact_numbers(
             b'\\' => index += 1,
             b'-' | b'0'..=b'9' if !is_in_string => {
                 let end = index + bytes[index..].iter().take_while(is_number_byte).count();
-                if is_inexact(&json[index..end]) {
+                if is_selected(&json[index..end]) {
                     result += &json[copied_bytes..index];
                     result += &replace_number(&json[index..end]);
                     copied_bytes = end;

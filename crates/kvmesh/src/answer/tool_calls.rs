@@ -1,13 +1,12 @@
 //! Recognizes tool calls in a model's output: `<tool_call>{json}</tool_call>` anywhere, or a
 //! whole answer of bare JSON. A tagged call is returned, or is an error, or is truncated.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use kvmesh_engine::{EngineError, OutputFormat, Sampling, ToolCall};
 use kvmesh_schema::{
-    CallScanner, MISSING_CALL_RULE, Scan, accepts_bare_calls, count_values, has_repeated_key,
-    reject_output, replace_inexact_numbers,
+    CallScanner, MISSING_CALL_RULE, Scan, accepts_bare_calls, count_values, has_reformatted_number,
+    has_repeated_key, reject_output, replace_inexact_numbers,
 };
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -320,9 +319,11 @@ pub fn compact_arguments(json: &str) -> Option<String> {
     serde_json::from_str::<&RawValue>(json).ok()?;
     let exact_json = replace_inexact_numbers(json, quote_number);
     let arguments = (serde_json::from_str(&exact_json).ok()).filter(Value::is_object)?;
-    Some(match exact_json {
-        Cow::Borrowed(json) if !has_repeated_key(json, &arguments) => arguments.to_string(),
-        _ => json.replace(['\n', '\r'], ""),
+    // A conversion to a string uses the number's text.
+    let needs_text = has_reformatted_number(json) || has_repeated_key(json, &arguments);
+    Some(match needs_text {
+        true => json.replace(['\n', '\r'], ""),
+        false => arguments.to_string(),
     })
 }
 
@@ -407,6 +408,14 @@ mod tests {
         assert!(
             matches!(&events[..], [AnswerEvent::ToolCall(call)] if call.arguments_json == arguments_json)
         );
+    }
+
+    #[test]
+    fn arguments_keep_the_text_of_each_number() {
+        for number in ["3.10", "1e3", "-0", "3.1", "3.0", "12"] {
+            let json = format!(r#"{{"version":{number}}}"#);
+            assert_eq!(compact_arguments(&json), Some(json));
+        }
     }
 
     #[test]
