@@ -193,3 +193,18 @@ fn only_a_named_tool_sets_the_name_and_only_a_repeated_tag_forces_the_json() {
         assert_eq!(get_answer(&OutputFormat::Text, &tools, &scripts), None);
     }
 }
+
+#[test]
+fn unit_stays_if_the_description_has_another_scale() {
+    for (description, text, expected) in [
+        ("A share, e.g. 0.15 for 15%", r#""20%""#, r#""20%""#),
+        ("From 0 to 255, which is 100%", r#""20%""#, r#""20%""#),
+        ("The percentage as a decimal", r#""20%""#, r#""20%""#),
+        ("In million USD", r#""$950000""#, r#""$950000""#),
+        ("In the smallest unit of USD", r#""$12""#, r#""$12""#),
+        ("A percentage between 0 and 100", r#""20%""#, "20"),
+    ] {
+        let schema = json!({"type": "number", "description": description});
+        assert_eq!(get_json(schema, &[text]).as_deref(), Some(expected));
+    }
+}

@@ -35,7 +35,8 @@ const UNITS: [(Units, &str, &str); 5] = [
     (Units::CELSIUS, "°c", "celsius"),
     (Units::FAHRENHEIT, "°f", "fahrenheit"),
 ];
-const SCALE_NAMES: &str = "cent cents fraction ratio tenths hundredths thousands millions";
+const SCALE_NAMES: &str = "cent cents fraction ratio tenths hundredths thousand thousands \
+    million millions billion billions smallest minor";
 
 impl Units {
     pub fn from_text(text: &str) -> Self {
@@ -47,8 +48,14 @@ impl Units {
         let named_units = UNITS
             .into_iter()
             .filter(|(_, symbol, names)| text.contains(symbol) || has_name(names));
-        let scale = has_name(SCALE_NAMES).then_some(Self::SCALED);
-        named_units.map(|(unit, ..)| unit).chain(scale).collect()
+        let mut units: Self = named_units.map(|(unit, ..)| unit).collect();
+        // As in "0.15 for 15%", or "255 is 100%".
+        let mut numbers = text.split(|character: char| !character.is_ascii_digit());
+        let has_other_range =
+            has_name("decimal") || numbers.any(|digits| !["", "0", "100"].contains(&digits));
+        let is_scaled = has_name(SCALE_NAMES) || units.contains(Self::PERCENT) && has_other_range;
+        units.set(Self::SCALED, is_scaled);
+        units
     }
 
     /// Without a named unit, a range that ends at 100 is one of percentages.
