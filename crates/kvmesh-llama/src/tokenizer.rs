@@ -19,6 +19,10 @@ const MAX_BYTES_PER_TOKEN: usize = 32;
 const MIN_CONVERSATION_SHARE: f64 = 0.125;
 /// One of each character class that tokenizers distinguish.
 const PROBE_CONTINUATIONS: [&str; 6] = ["", "s", "0", ".", " a", "\n\n\u{4e2d}"];
+/// One sector of 512 bytes. Converters write no type 0.
+const MIN_LOST_TOKEN_TYPES: usize = 128;
+const LOST_TOKEN_TYPES_MESSAGE: &str = "tokenizer.ggml.token_type has a zero-filled range, as after \
+    an interrupted download; copy the file again";
 const MISSING_TEMPLATE_MESSAGE: &str = "it has no chat template (tokenizer.chat_template), and its \
     vocabulary lacks ChatML's tokens; convert the model again, or add its template with \
     `gguf-new-metadata --chat-template-file`";
@@ -43,6 +47,9 @@ impl LlamaTokenizer {
             get_text(weights.get_bos_token()),
             get_text(weights.get_eos_token()),
         );
+        if weights.count_undefined_tokens() >= MIN_LOST_TOKEN_TYPES {
+            return Err(LOST_TOKEN_TYPES_MESSAGE.into());
+        }
         let (source, special_tokens) = (weights.get_chat_template(), weights.list_special_tokens());
         let is_special = |text| special_tokens.iter().any(|token| token.text == text);
         if source.is_none() && !CHATML_TOKENS.into_iter().all(is_special) {

@@ -35,11 +35,14 @@ impl ZeroRanges {
     }
 
     /// Biases can be zero, and so can whole rows of a matrix, such as those of unused tokens. A lost
-    /// range also covers a whole matrix or norm, or ends within a row.
+    /// range also covers a whole matrix or norm, or ends within a norm or a row.
     pub fn find_damaged_tensor<'a>(&self, tensors: &'a [TensorLayout]) -> Option<&'a TensorLayout> {
         tensors.iter().find(|tensor| {
             let Range { start, end } = tensor.bytes;
             let is_matrix = tensor.row_bytes < end - start;
+            if !is_matrix && !tensor.name.ends_with("norm.weight") {
+                return false;
+            }
             let is_within_row = |offset: u64| {
                 let column = offset.wrapping_sub(start) % tensor.row_bytes.max(1);
                 tensor.bytes.contains(&offset)
@@ -50,12 +53,12 @@ impl ZeroRanges {
                 .take_while(|range| range.start < end)
                 .filter(|range| range.end - range.start >= MIN_RANGE_BYTES);
             ranges.any(|range| {
-                if range.start <= start && end < range.end + UNIT_BYTES as u64 {
-                    return is_matrix || tensor.name.ends_with("norm.weight");
-                }
-                is_matrix
-                    && range.end - range.start >= PAGE_BYTES
-                    && (is_within_row(range.start) || is_within_row(range.end))
+                let covers_tensor = range.start <= start && end < range.end + UNIT_BYTES as u64;
+                let is_last_page = range.start.is_multiple_of(PAGE_BYTES)
+                    && self.offset < range.end + UNIT_BYTES as u64;
+                covers_tensor
+                    || (range.end - range.start >= PAGE_BYTES || is_last_page)
+                        && (is_within_row(range.start) || is_within_row(range.end))
             })
         })
     }

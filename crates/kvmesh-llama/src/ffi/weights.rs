@@ -297,6 +297,15 @@ impl Weights {
             .collect()
     }
 
+    /// Returns the number of tokens whose `tokenizer.ggml.token_type` is 0. They have no bytes.
+    pub fn count_undefined_tokens(&self) -> usize {
+        // SAFETY: each token is in the vocabulary.
+        let get_attributes = |token| unsafe { sys::llama_vocab_get_attr(self.vocabulary, token) };
+        (0..self.vocabulary_size as i32)
+            .filter(|&token| get_attributes(token) == sys::LLAMA_TOKEN_ATTR_UNDEFINED)
+            .count()
+    }
+
     /// A control token has no bytes unless `renders_control` is set.
     pub fn get_token_bytes(&self, token: Token, renders_control: bool) -> Vec<u8> {
         assert!(

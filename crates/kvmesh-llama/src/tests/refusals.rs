@@ -3,6 +3,8 @@
 use std::ops::Range;
 
 use super::generated_model::{MatrixType, ModelSpec};
+use crate::ffi::TensorLayout;
+use crate::zero_ranges::ZeroRanges;
 use crate::{LlamaConfig, load_session};
 
 /// Returns the error of loading the file of `spec` after `edit_content`.
@@ -45,6 +47,36 @@ fn zero_filled_range_is_refused_on_both_backends() {
             "{distances:?}: {error}"
         );
     }
+}
+
+#[test]
+fn zero_filled_page_within_norms_is_found() {
+    let tensors = [2048, 6144].map(|start| TensorLayout {
+        name: "attn_norm.weight".into(),
+        bytes: start..start + 4096,
+        row_bytes: 4096,
+    });
+    // The second range is the file's last page. The third can be padding.
+    for (zero_bytes, is_damaged) in [
+        (4096..8192, true),
+        (8192..10240, true),
+        (9216..10240, false),
+    ] {
+        let (mut content, mut ranges) = ([1; 10240], ZeroRanges::default());
+        content[zero_bytes.clone()].fill(0);
+        ranges.scan_bytes(&content);
+        let tensor = ranges.find_damaged_tensor(&tensors);
+        assert_eq!(tensor.is_some(), is_damaged, "{zero_bytes:?}");
+    }
+}
+
+#[test]
+fn zero_filled_token_types_are_refused() {
+    let error = find_load_error(&ModelSpec::default(), |content| {
+        let offset = memchr::memmem::find(content, b"token_type").unwrap();
+        content[offset + 100..][..600].fill(0);
+    });
+    assert!(error.unwrap_or_default().contains("zero-filled"));
 }
 
 #[test]
