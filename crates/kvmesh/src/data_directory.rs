@@ -4,7 +4,7 @@ use std::fs::{DirBuilder, File, OpenOptions, TryLockError};
 use std::io::{ErrorKind, Read, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
@@ -27,6 +27,7 @@ pub(crate) const FORMER_NAMES_DIRECTORY: &str = "former-names";
 pub(crate) const OPERATOR_PATH: &str = "identity/operator.json";
 const LOCK_FILE_NAME: &str = "kvmesh.lock";
 pub(crate) const ENDPOINT_FILE_NAME: &str = "endpoint.json";
+const MAX_ENDPOINT_RETRY_DELAY: Duration = Duration::from_secs(30);
 const MAX_ENDPOINT_BYTES: u64 = 4096;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(10);
@@ -171,8 +172,21 @@ impl Endpoint {
         run_with_timeout(data_directory, Self::load).await
     }
 
-    /// Replaces the file atomically. It needs no fsync, because every start rewrites it. After a
-    /// timeout, the write may still succeed.
+    /// Repeats a failed [`Self::save`] until it succeeds. A write that hangs may still succeed, and
+    /// each repetition would block another thread.
+    pub(crate) async fn retry_save(self, data_directory: PathBuf, mut error: anyhow::Error) {
+        let mut delay = Duration::from_millis(100);
+        while !error.is::<tokio::time::error::Elapsed>() {
+            tokio::time::sleep(delay).await;
+            delay = MAX_ENDPOINT_RETRY_DELAY.min(2 * delay);
+            match self.save(&data_directory).await {
+                Ok(()) => return,
+                Err(next_error) => error = next_error,
+            }
+        }
+    }
+
+    /// Replaces the file atomically. It needs no fsync, because every start rewrites it.
     pub(crate) async fn save(&self, data_directory: &Path) -> anyhow::Result<()> {
         let content = serde_json::to_vec(self)?;
         run_with_timeout(data_directory, move |data_directory| {

@@ -241,20 +241,20 @@ pub async fn run_server(
     startup.commit_attempt().await;
     let host = NodeHost::new(node.clone(), shutdown.clone(), local_rollouts);
     let rollout_driver = Driver::new(startup, host);
+    let (url, pid) = (endpoint.url.clone(), endpoint.pid);
     if let Err(error) = endpoint.save(&config.data_directory).await {
         tracing::warn!(
             "cannot write the endpoint file, so local commands will not find this server: {error}"
         );
+        let retries = endpoint.retry_save(config.data_directory.clone(), error);
+        platform.spawn(retries);
     }
-    tracing::info!("serving {} at {}", node.model_info().name, endpoint.url);
+    tracing::info!("serving {} at {url}", node.model_info().name);
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
         tracing::warn!("cannot notify the service manager at NOTIFY_SOCKET: {error}");
     }
     if output.is_json {
-        output.print_result(
-            serde_json::json!({"url": endpoint.url, "pid": endpoint.pid}),
-            "",
-        )?;
+        output.print_result(serde_json::json!({"url": url, "pid": pid}), "")?;
     }
     let gate = ConnectionGate::default();
     let server = HttpServer {

@@ -251,6 +251,26 @@ fn hung_read_or_write_of_the_endpoint_file_does_not_block_the_start() {
 }
 
 #[test]
+fn failed_write_of_the_endpoint_file_is_repeated() {
+    let test_box = TestBox::new();
+    let data_directory = &test_box.config.data_directory;
+    fs::create_dir_all(data_directory.join("endpoint.tmp")).unwrap();
+    let mut command = test_box.create_command(&["serve", "--json"]);
+    let mut process = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(process.stdout.take().unwrap()).lines();
+    lines.next().unwrap().unwrap();
+    fs::remove_dir(data_directory.join("endpoint.tmp")).unwrap();
+    let result = std::panic::catch_unwind(|| {
+        wait_until("endpoint.json exists", || {
+            data_directory.join("endpoint.json").exists().then_some(())
+        })
+    });
+    process.kill().unwrap();
+    process.wait().unwrap();
+    result.unwrap();
+}
+
+#[test]
 fn box_without_its_identity_or_records_flags_answers_of_the_base_model() {
     for name in ["identity", "records"] {
         let mut test_box = TestBox::start_member("1A", None);
