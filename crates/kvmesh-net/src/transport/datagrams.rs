@@ -273,6 +273,7 @@ impl DatagramLayer {
         let peer = received.peer;
         let is_foreign = self.directory.is_foreign_peer(&peer);
         if !is_foreign {
+            self.sessions.lock().record_reception();
             self.peers.record_datagram(peer);
             self.contact_pacer.lock().record_datagram();
             if let Some(is_booting) = received.is_peer_booting {

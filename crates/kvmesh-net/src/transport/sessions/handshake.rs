@@ -122,6 +122,7 @@ impl SessionTable {
         self.socket
             .send_packet(address, PacketKind::Initiation, &parts);
 
+        self.silence_start_time.get_or_insert_with(Instant::now);
         let handshakes = &mut self.peers.get_mut(&peer)?.outgoing_handshakes;
         let is_expired =
             |old: &mut OutgoingHandshake| old.started_at.elapsed() > HANDSHAKE_LIFETIME;

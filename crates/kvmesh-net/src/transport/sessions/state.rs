@@ -103,6 +103,10 @@ pub struct SessionTable {
     pub(super) rng: StdRng,
     pub(in crate::transport) idempotence_checks: IdempotenceChecks,
     pub(super) start_time: Instant,
+    /// Of the first initiation since the last packet of any member.
+    pub(super) silence_start_time: Option<Instant>,
+    /// Earlier handshakes are lost.
+    pub(super) outage_end_time: Option<Instant>,
     /// Only members, and peers that this box addressed, have an entry.
     pub(super) peers: FxHashMap<NodeId, Box<Peer>>,
     /// Covers sessions and outgoing handshakes.

@@ -28,6 +28,8 @@ use crate::transport::version::VersionRange;
 
 /// A message waits for a handshake in progress that is younger than this.
 const HANDSHAKE_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// No congestion delays the responses to all initiations for this long.
+const MIN_OUTAGE_DURATION: Duration = Duration::from_secs(20);
 /// If the response to an initiation was lost, the initiator cannot decrypt this box's messages. After
 /// sending for this long without a reply, this box starts handshakes of its own, so that a short
 /// message needs one delivery instead of three.
@@ -61,6 +63,8 @@ impl SessionTable {
             rng,
             idempotence_checks: Default::default(),
             start_time: Instant::now(),
+            silence_start_time: None,
+            outage_end_time: None,
             peers: FxHashMap::default(),
             session_owners: FxHashMap::default(),
             sent_messages: VecDeque::new(),
@@ -156,6 +160,16 @@ impl SessionTable {
             .or_insert_with(|| Box::new(create_peer()))
     }
 
+    /// Call for each packet of a member. After an outage, no message may wait for a lost handshake.
+    /// A later one would send it, and its time in the queue would be measured as congestion.
+    pub fn record_reception(&mut self) {
+        let silence_start_time = self.silence_start_time.take();
+        if silence_start_time.is_some_and(|time| time.elapsed() >= MIN_OUTAGE_DURATION) {
+            self.outage_end_time = Some(Instant::now());
+            self.peers.values_mut().for_each(|peer| peer.queue.clear());
+        }
+    }
+
     pub(super) fn route_message(&mut self, peer: NodeId, message: Message) -> Option<()> {
         let address = self.get_address(&peer)?;
         let entry = self.peers.get_mut(&peer)?;
@@ -164,6 +178,7 @@ impl SessionTable {
         }
         let now = Instant::now();
         let is_handshake_recent = (entry.outgoing_handshakes.last())
+            .filter(|last| Some(last.started_at) >= self.outage_end_time)
             .is_some_and(|last| now - last.started_at < HANDSHAKE_RETRY_INTERVAL);
         let Some(session) = entry.sessions.last() else {
             if is_handshake_recent {
