@@ -80,6 +80,10 @@ impl SelectedModel {
             && (self.marks_text, self.is_private) == (other.marks_text, other.is_private)
     }
 
+    fn get_published_text(&self) -> Option<Arc<str>> {
+        self.template_version.and(self.template_text.clone())
+    }
+
     /// A profile applies only after a published template, and not to a text that the resident has marked.
     fn match_profile(
         &self,
@@ -87,10 +91,10 @@ impl SelectedModel {
         messages: &[Message],
         tools: &[serde_json::Value],
     ) -> Option<(Arc<LoadedProfile>, ProfileMatch)> {
-        let text = self.template_version.and(self.template_text.as_ref())?;
+        let text = self.get_published_text()?;
         let found = templates.match_client_profile(messages, tools)?;
         let mut first_message = Vec::from_iter(messages.first().cloned());
-        insert_template(&mut first_message, text);
+        insert_template(&mut first_message, &text);
         (templates.count_registered_bytes(&first_message[0].content) == 0).then_some(found)
     }
 
@@ -240,7 +244,10 @@ impl Node {
             }
             None => {
                 self.submitter()
-                    .submit_without_blocking(selection.request)
+                    .submit_without_blocking(
+                        selection.request,
+                        selection.model.get_published_text(),
+                    )
                     .await?
             }
         };
@@ -266,7 +273,7 @@ impl Node {
             .ok()?;
         let completion = self
             .submitter()
-            .submit_without_blocking(request)
+            .submit_without_blocking(request, model.get_published_text())
             .await
             .ok()?;
         completion.monitor.withhold_answer();

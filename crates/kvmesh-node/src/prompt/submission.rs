@@ -55,13 +55,21 @@ struct TokenizedRequest {
 }
 
 impl TokenizedRequest {
-    fn new(templates: &TemplateRegistry, request: CompletionRequest) -> Result<Self, SubmitError> {
+    fn new(
+        templates: &TemplateRegistry,
+        request: CompletionRequest,
+        selected_text: Option<&str>,
+    ) -> Result<Self, SubmitError> {
         // A request that has waited for a text gets it before the log announces it.
         templates.update_published_texts();
         let marked_text =
             templates.find_marked_text(&request.prompt, request.shared_prefix_bytes)?;
-        let (layout, prompt_changes) =
-            templates.lay_out_salted_prompt(&request.prompt, marked_text, request.cache_salt)?;
+        let (layout, prompt_changes) = templates.lay_out_salted_prompt(
+            &request.prompt,
+            marked_text,
+            selected_text,
+            request.cache_salt,
+        )?;
         Ok(Self {
             template: templates.find_template(&layout, marked_text),
             marked_text: marked_text.to_owned(),
@@ -81,13 +89,15 @@ impl Submitter {
 
     /// Tokenizes on the calling thread.
     pub fn submit_prompt(&self, request: CompletionRequest) -> Result<Completion, SubmitError> {
-        self.queue_prompt(TokenizedRequest::new(&self.templates, request)?)
+        self.queue_prompt(TokenizedRequest::new(&self.templates, request, None)?)
     }
 
-    /// Like [`Self::submit_prompt`], but tokenizes on another thread.
+    /// Like [`Self::submit_prompt`], but tokenizes on another thread. `selected_text` is the published
+    /// text that was inserted into `request`.
     pub async fn submit_without_blocking(
         &self,
         request: CompletionRequest,
+        selected_text: Option<Arc<str>>,
     ) -> Result<Completion, SubmitError> {
         let count_withdrawals = || self.templates.withdrawal_count.load(Ordering::Relaxed);
         let (withdrawal_count, templates) = (count_withdrawals(), self.templates.clone());
@@ -95,7 +105,7 @@ impl Submitter {
         let guard = lock.clone().lock_owned().await;
         let result = self.env.run_blocking(move || {
             let _guard = guard;
-            TokenizedRequest::new(&templates, request)
+            TokenizedRequest::new(&templates, request, selected_text.as_deref())
         });
         let mut tokenized = (result.await)
             .ok_or_else(|| PromptError("the tokenizer failed on this prompt".into()))??;

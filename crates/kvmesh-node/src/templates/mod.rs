@@ -128,9 +128,10 @@ impl TemplateRegistry {
 
     /// Tokenizes the published texts that changed. One that does not fit the context is skipped.
     pub fn update_published_texts(&self) {
+        // Locked first, so that no thread applies an older list after another has applied a newer one.
+        let mut loaded = self.loaded_templates.lock();
         let templates =
             (self.env.mesh.as_ref()).map_or_else(Vec::new, Mesh::get_published_templates);
-        let mut loaded = self.loaded_templates.lock();
         for pair in (loaded.iter()).merge_join_by(&templates, |old, new| old.name.cmp(&new.name)) {
             let (name, template) = match pair {
                 EitherOrBoth::Both(old, new) if is_same_template(old, new) => continue,

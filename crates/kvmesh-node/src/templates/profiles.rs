@@ -52,11 +52,11 @@ impl TemplateRegistry {
             .map(|(profile, found)| (profile.clone(), found))
     }
 
-    /// Whether `text` is a published template, followed by nothing but a profile's leading paragraphs.
-    pub(super) fn has_only_public_paragraphs(&self, text: &str) -> bool {
-        let (profiles, templates) = (self.get_client_profiles(), self.get_published_texts());
-        (templates.iter())
-            .filter_map(|template| text.strip_prefix(&*template.text)?.strip_prefix('\n'))
+    /// Whether `text` is one of `template_texts`, followed by nothing but a profile's leading paragraphs.
+    pub(super) fn has_only_public_paragraphs(&self, text: &str, template_texts: &[&str]) -> bool {
+        let profiles = self.get_client_profiles();
+        (template_texts.iter())
+            .filter_map(|template| text.strip_prefix(template)?.strip_prefix('\n'))
             .any(|rest| {
                 (profiles.iter())
                     .any(|profile| profile.content.count_paragraph_bytes(rest) == rest.len())

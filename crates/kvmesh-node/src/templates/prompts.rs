@@ -17,18 +17,20 @@ impl TemplateRegistry {
         shared_prefix_bytes: usize,
     ) -> Result<Layout, SubmitError> {
         let marked_text = self.find_marked_text(prompt, shared_prefix_bytes)?;
-        let (layout, _) = self.lay_out_salted_prompt(prompt, marked_text, None)?;
+        let (layout, _) = self.lay_out_salted_prompt(prompt, marked_text, None, None)?;
         Ok(layout)
     }
 
-    /// Also returns how the tokenizer changed `prompt`.
+    /// Also returns how the tokenizer changed `prompt`. `selected_text` is the published text that was
+    /// inserted into `prompt`, which an edit may have replaced since.
     pub fn lay_out_salted_prompt(
         &self,
         prompt: &Prompt,
         marked_text: &str,
+        selected_text: Option<&str>,
         cache_salt: Option<CacheSalt>,
     ) -> Result<(Layout, Vec<PromptChange>), SubmitError> {
-        let tool_offset = self.find_tool_offset(prompt, marked_text);
+        let tool_offset = self.find_tool_offset(prompt, marked_text, selected_text);
         let encoded = self
             .env
             .tokenizer
@@ -64,7 +66,12 @@ impl TemplateRegistry {
 
     /// Tools follow the shareable text, and precede the private text, whose end is often volatile. The
     /// offset depends on the request and on published and registered texts, but never on the cache.
-    fn find_tool_offset(&self, prompt: &Prompt, marked_text: &str) -> usize {
+    fn find_tool_offset(
+        &self,
+        prompt: &Prompt,
+        marked_text: &str,
+        selected_text: Option<&str>,
+    ) -> usize {
         let message = match prompt {
             Prompt::Chat { messages, tools } if !tools.is_empty() => messages.first(),
             _ => None,
@@ -72,11 +79,15 @@ impl TemplateRegistry {
         let Some(message) = message else { return 0 };
         // Staged texts count, so that a prefix that was rebuilt on one is unchanged by its activation.
         let texts = self.get_published_texts();
-        let offset = (texts.iter())
-            .filter(|published| message.content.starts_with(&*published.text))
-            .fold(marked_text.len(), |offset, published| {
-                offset.max(published.text.len())
-            });
+        let mut prefixes: Vec<&str> = (texts.iter().map(|published| &*published.text))
+            .filter(|text| message.content.starts_with(text))
+            .collect();
+        // A replaced text counts as it did in the index, which omits those without a block.
+        let replaced_text = selected_text
+            .filter(|text| !prefixes.contains(text) && self.encode_recent_template(text).is_some());
+        prefixes.extend(replaced_text);
+        let offset =
+            (prefixes.iter()).fold(marked_text.len(), |offset, text| offset.max(text.len()));
         // An edited copy of a published text still shares its leading blocks.
         let shares_more = |published: &Arc<PublishedText>| {
             let prefix = published.text.as_bytes().get(..offset + BLOCK_TOKENS);
@@ -84,7 +95,7 @@ impl TemplateRegistry {
                 && prefix.is_some_and(|prefix| message.content.as_bytes().starts_with(prefix))
         };
         let follows_profile =
-            marked_text.is_empty() && self.has_only_public_paragraphs(&message.content);
+            marked_text.is_empty() && self.has_only_public_paragraphs(&message.content, &prefixes);
         if follows_profile || texts.iter().any(shares_more) {
             usize::MAX
         } else {

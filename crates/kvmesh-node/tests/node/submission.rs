@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use kvmesh_engine::EngineProfile;
 use kvmesh_engine::stand_in::StandInConfig;
+use kvmesh_engine::{EngineProfile, Prompt};
 use kvmesh_node::{CompletionEvent, CompletionRequest, Node, SelectError, SubmitError};
 use kvmesh_sim::run_simulation;
 use tokio::time::{Instant, sleep};
@@ -207,4 +207,38 @@ fn withheld_answer_is_computed_again_after_the_revocation_of_a_signer() {
             assert_eq!(node.get_status().prompt_count, expected_prompt_count);
         });
     }
+}
+
+#[test]
+fn template_that_is_replaced_while_its_prompt_is_tokenized_still_precedes_the_tools() {
+    run_simulation(async {
+        let mesh = start_with_slow_tokenizer().await;
+        let generate_answer = async || {
+            let mut request = create_request("Private notes.", 0);
+            if let Prompt::Chat { tools, .. } = &mut request.prompt {
+                tools.push(create_text("tool", 20).into());
+            }
+            let submission = mesh.nodes[0].submit_to_model(Some("house"), request);
+            let (model, mut completion) = submission.await.unwrap();
+            let mut answer = Vec::new();
+            while let Some(event) = completion.next_event().await {
+                if let CompletionEvent::Token(text) = event {
+                    answer.extend(text);
+                }
+            }
+            assert!(!answer.is_empty());
+            (model.template_version, answer)
+        };
+        mesh.publish_template("house", &create_text("old", 100))
+            .await;
+        sleep_seconds(60).await;
+        let expected = generate_answer().await;
+        sleep_seconds(60).await;
+        let replace_text = async {
+            sleep(TOKENIZER_DELAY / 10).await;
+            mesh.publish_template("house", &create_text("new", 100))
+                .await;
+        };
+        assert_eq!(tokio::join!(generate_answer(), replace_text).0, expected);
+    });
 }
