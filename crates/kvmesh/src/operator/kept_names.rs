@@ -13,7 +13,7 @@ use kvmesh_log::names::{
 use kvmesh_log::{Change, Entry, EntryId, Key, Register, Value};
 use kvmesh_net::mesh::MeshView;
 use kvmesh_net::operator::ChangeError;
-use kvmesh_net::transport::PROTOCOL_VERSION;
+use kvmesh_net::transport::MIN_PROTOCOL_VERSION;
 
 use super::requests::fetch_snapshot;
 use super::session::OperatorSession;
@@ -42,7 +42,7 @@ impl LeavingNames {
         let members = session.members_view.get_members();
         if !is_removal
             && !leaving.authors.is_empty()
-            && (members.iter()).any(|member| member.protocol_version < PROTOCOL_VERSION)
+            && (members.iter()).any(|member| member.protocol_version < MIN_PROTOCOL_VERSION)
         {
             eprintln!(
                 "warning: names and withdrawals that only boxes of 0.7.0 or earlier have are not considered, and their revocation deletes them; \
