@@ -17,7 +17,7 @@ use super::site::{ZoneSession, confirm_in_site};
 use super::zones::{ZoneTarget, find_route, identify_gateways};
 
 /// After this time without a read quorum, the next gateway is tried.
-const GATEWAY_READ_TIMEOUT: Duration = Duration::from_secs(5);
+pub const GATEWAY_READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// The members that each gateway probes, if none has a quorum.
 const SAMPLE_SIZE: usize = 16;
 

@@ -25,7 +25,7 @@ use kvmesh_records::{KnownMembers, MeshView};
 use parking_lot::Mutex;
 
 use crate::log::QUORUM_TIMEOUT;
-pub use gateways::{find_working_route, move_gateways};
+pub use gateways::{GATEWAY_READ_TIMEOUT, find_working_route, move_gateways};
 pub use protocol::{
     ChangeError, ChangeTarget, ContextGroup, EncodedChange, Request, Response, Route,
 };

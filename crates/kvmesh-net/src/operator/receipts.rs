@@ -2,17 +2,20 @@
 //! that report it. See journal/site-confirmation.md.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use kvmesh_core::identity::{KeyPair, NodeId, Signature};
 use kvmesh_log::quorum::{ActiveSets, Goal, Membership, QuorumTracker};
 use kvmesh_log::sync::PeerState;
 use kvmesh_log::zones::{iter_directory_entries, requires_receipts};
 use kvmesh_log::{Change, EntryId, Key, Register, ZoneId};
+use kvmesh_records::Member;
 use serde::{Deserialize, Serialize};
 
-use super::protocol::{ChangeError, Request, Response};
+use super::protocol::{ChangeError, Request, Response, Route};
 use super::requests::{Snapshot, create_type_error, fetch_snapshot};
 use super::{ChangeTarget, ZoneSession};
+use crate::transport::MIN_PROTOCOL_VERSION;
 
 const SIGNATURE_CONTEXT: &str = "change receipt";
 
@@ -98,6 +101,26 @@ impl RemoteZone {
                 .collect(),
         })
     }
+
+    /// Returns a box of 0.8.0 on `route`, if the zone needs receipts, which such a box cannot pass on.
+    /// `members` are those of both zones.
+    pub fn find_old_box<'a>(
+        &self,
+        route: Route,
+        mut members: impl Iterator<Item = &'a Arc<Member>>,
+    ) -> Option<NodeId> {
+        let old_member = members.find(|member| {
+            [route.relay_id, route.gateway_id].contains(&member.id)
+                && member.protocol_version <= MIN_PROTOCOL_VERSION
+        })?;
+        (self.requires_receipts(&Register::default())).then_some(old_member.id)
+    }
+
+    fn requires_receipts(&self, directory: &Register) -> bool {
+        [self.zone, self.relay_zone].into_iter().all(|zone| {
+            requires_receipts(&self.known_entries, zone) || requires_receipts(directory, zone)
+        })
+    }
 }
 
 /// Call after the zone of `session` has reported `change` as confirmed. Returns a later snapshot of
@@ -109,11 +132,8 @@ pub async fn verify_confirmation(
     directory: &Register,
 ) -> Result<Snapshot, ChangeError> {
     let target = session.get_target();
-    let remote_zone = session.get_remote_zone().filter(|remote| {
-        [remote.zone, remote.relay_zone].into_iter().all(|zone| {
-            requires_receipts(&remote.known_entries, zone) || requires_receipts(directory, zone)
-        })
-    });
+    let remote_zone =
+        (session.get_remote_zone()).filter(|remote| remote.requires_receipts(directory));
     let Some(remote_zone) = remote_zone else {
         return fetch_snapshot(target).await;
     };
@@ -167,4 +187,55 @@ fn check_receipts(
         revoked_ids: view.get_revoked_boxes().into_iter().collect(),
     };
     (tracker.check_quorum(&membership)).map_err(ChangeError::create_failure)
+}
+
+#[cfg(test)]
+mod tests {
+    use kvmesh_core::identity::PublicKey;
+    use kvmesh_log::zones::{Zone, sign_receipt_requirement};
+
+    use super::*;
+
+    /// Bug P900.
+    #[test]
+    fn old_relay_or_gateway_is_avoided_once_both_zones_require_receipts() {
+        let (key_pair, zone) = (KeyPair::from_seed([1; 32]), ZoneId::from_name("east"));
+        let route = Route {
+            zone,
+            relay_id: PublicKey([0; 32]),
+            gateway_id: PublicKey([1; 32]),
+        };
+        let find_old_index = |remote_zone: &RemoteZone, old_index: u8| {
+            let members = [0, 1, 2].map(|index| {
+                Arc::new(Member {
+                    id: PublicKey([index; 32]),
+                    label: String::new(),
+                    address: ([192, 0, 2, index], 1).into(),
+                    fingerprint: Default::default(),
+                    invitation: key_pair.public_key(),
+                    zone,
+                    protocol_version: MIN_PROTOCOL_VERSION + u8::from(index != old_index),
+                })
+            });
+            let id = remote_zone.find_old_box(route, members.iter());
+            id.map(|id| id.0[0])
+        };
+        let mut remote_zone = RemoteZone {
+            zone,
+            relay_zone: ZoneId::FIRST,
+            known_entries: Register::default(),
+        };
+        for name in [ZoneId::FIRST_NAME, "east"] {
+            assert_eq!(find_old_index(&remote_zone, 1), None);
+            let (id, register) = (ZoneId::from_name(name), &mut remote_zone.known_entries);
+            let listing = Zone {
+                name: name.into(),
+                ..Zone::default()
+            };
+            let entry = sign_receipt_requirement(&key_pair, register, id, listing);
+            register.extend([entry.unwrap()]);
+        }
+        let indices = [0, 1, 2].map(|index| find_old_index(&remote_zone, index));
+        assert_eq!(indices, [Some(0), Some(1), None]);
+    }
 }

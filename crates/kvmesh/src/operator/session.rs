@@ -29,7 +29,7 @@ use super::kept_names::{list_departed_authors, sign_list};
 use super::progress::wait_for_quorum;
 use super::replica::{PendingEntries, Replica};
 use super::requests::{fetch_blob, fetch_snapshot};
-use super::site::connect_to_zone;
+use super::site::connect_for_change;
 use crate::client::Client;
 use crate::status::ProblemKind;
 use crate::terminal::{Confirmation, run_with_progress};
@@ -149,14 +149,10 @@ impl OperatorSession {
         check_operator(snapshot.members_view.operator, &operator)?;
         let zone = zone.unwrap_or(snapshot.zone);
         let remote_zone = RemoteZone::new(&snapshot, zone);
-        if zone != snapshot.zone {
-            client = connect_to_zone(
-                &viewer_options.client_options,
-                &snapshot,
-                zone,
-                excluded_ids,
-            )?;
-            snapshot = fetch_snapshot(&client)?;
+        if let Some(remote_zone) = &remote_zone {
+            let options = &viewer_options.client_options;
+            (client, snapshot) =
+                connect_for_change(options, &snapshot, zone, remote_zone, excluded_ids)?;
             check_operator(snapshot.members_view.operator, &operator)?;
         }
         let journal = journal.select_zone(zone);

@@ -6,7 +6,10 @@ use futures::executor::block_on;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::zones::{Zone, list_zones};
 use kvmesh_log::{NameHash, ZoneId};
-use kvmesh_net::operator::{MAX_CONCURRENT_ZONE_COUNT, Snapshot, find_working_route};
+use kvmesh_net::operator::{
+    GATEWAY_READ_TIMEOUT, MAX_CONCURRENT_ZONE_COUNT, RemoteZone, Snapshot, find_working_route,
+    read_quorum,
+};
 
 use super::requests::fetch_snapshot;
 use crate::client::{Client, ClientOptions};
@@ -173,6 +176,36 @@ pub fn connect_to_zone(
         client.route = Some(route.with_context(|| format!("cannot reach the zone {name:?}"))?);
     }
     Ok(client)
+}
+
+/// Like [`connect_to_zone`], with the gateway's snapshot. A route through a box of 0.8.0 is replaced
+/// if `remote_zone` needs receipts, and another gateway or relay can read the quorum.
+pub fn connect_for_change(
+    options: &ClientOptions,
+    snapshot: &Snapshot,
+    zone: ZoneId,
+    remote_zone: &RemoteZone,
+    excluded_ids: &[NodeId],
+) -> anyhow::Result<(Client, Snapshot)> {
+    let mut excluded_ids = excluded_ids.to_vec();
+    let mut client = connect_to_zone(options, snapshot, zone, &excluded_ids)?;
+    loop {
+        let zone_snapshot = fetch_snapshot(&client)?;
+        let members = [snapshot, &zone_snapshot].map(|other| other.members_view.get_members());
+        let members = members.iter().flat_map(|members| members.iter());
+        let old_id = (client.route).and_then(|route| remote_zone.find_old_box(route, members));
+        // The command's own box is on every route.
+        let old_id = old_id.filter(|id| !excluded_ids.contains(id));
+        excluded_ids.extend(old_id);
+        if old_id.is_some()
+            && let Ok(next) = connect_to_zone(options, snapshot, zone, &excluded_ids)
+            && block_on(read_quorum(&next, GATEWAY_READ_TIMEOUT, &[])).is_ok()
+        {
+            client = next;
+        } else {
+            return Ok((client, zone_snapshot));
+        }
+    }
 }
 
 /// Runs `operation` for several zones at once, because a silent one takes seconds.
