@@ -19,7 +19,7 @@ None but the last was built, so there are no figures to compare.
 ## The design
 
 - **Ends have versions** (`former_keys.rs`). Two words after the hash of a withdrawal or checkpoint give its version, and the author ignores an end below its naming's. Boxes of 0.8.0 read the same list, and take those words for other names' hashes. An empty final list of kept names ends everything.
-- **Every box keeps a copy of every name** (`former_log.rs`): the signed entry and its text, in up to 64 files under `records/`, for 30 days of uptime. It also keeps the entries of its own former IDs.
+- **Every box keeps a copy of every name** (`former_log.rs`): the signed entry and its text, in up to 64 files under `records/`, for at most 30 days without a restart. It also keeps the entries of its own former IDs.
 - **The author asks eight former members** (`recovery.rs`), and further ones while it lacks a text. It verifies each naming with its own former key, so a member cannot make it sign another text. Only a box that proves the author's ID gets a copy, since the mesh may be another building.
 - **A second copy of a card** ([L43](bugs/L43-second-enrolment.md)'s limit) now offers a name unless the first has withdrawn it. Since 0.8.0 every such withdrawal is an entry, and the box reads the quorum first.
   Once the first copy's checkpoint has dropped its markers, after about 64 namings, a name without an entry counts as withdrawn.
@@ -27,7 +27,7 @@ None but the last was built, so there are no figures to compare.
 ## Costs
 
 - A former key's record grows by up to 640 bytes. Each start in the 30 days sends eight small requests.
-- The copies take as much flash as the building's names, usually at most 8 MiB. They include texts that are withdrawn later, and `reset` keeps them.
+- The copies take as much flash as the building's names, usually at most 8 MiB. `reset` keeps them, and each is [deleted once its name has returned](bugs/S921-withdrawn-text-stays-after-key-change.md).
 
 ## What remains
 

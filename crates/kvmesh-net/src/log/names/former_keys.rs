@@ -6,7 +6,7 @@ use std::io;
 
 use kvmesh_core::identity::{KeyPair, NodeId, Signature};
 use kvmesh_log::legacy::names::hash_ended_namings;
-use kvmesh_log::{Entry, Key, NameHash, Register, Value};
+use kvmesh_log::{Entry, EntryId, Key, NameHash, Register, Value};
 use kvmesh_platform::{Disk, HeaderOrder, StateFile};
 use kvmesh_records::derive_slot;
 use serde::{Deserialize, Serialize};
@@ -65,6 +65,11 @@ pub(super) fn get_clock_version(entry: &Entry) -> u64 {
     }
 }
 
+/// Stands for an empty list of kept names. It identifies the list, and exceeds every naming's version.
+pub(super) fn compute_list_version(list_id: &EntryId) -> u64 {
+    MAX_VERSION - u64::from(derive_slot(list_id) as u32)
+}
+
 /// Returns `hash`, followed by two words with the `version` of its entry, because that has ended no
 /// later naming. Boxes of 0.8.0 take those words for hashes of other names.
 fn append_version(hash: u32, version: u64) -> Vec<u32> {
@@ -77,7 +82,10 @@ fn append_version(hash: u32, version: u64) -> Vec<u32> {
 fn hash_namings(register: &Register, author: NodeId) -> Vec<Vec<u32>> {
     let entries = register.list_author_entries(author);
     if entries.is_empty() && register.has_final_list(author) {
-        return vec![append_version(hash_checkpoint(author), MAX_VERSION)];
+        let lists = register.list_heads(&Key::KeptNames(author)).iter();
+        return lists
+            .map(|list| append_version(hash_checkpoint(author), compute_list_version(&list.id())))
+            .collect();
     }
     let checkpoints = register.list_entries(&Key::NameCheckpoint(author)).iter();
     let checkpoint_version = checkpoints.map(|entry| get_clock_version(entry)).max();
@@ -178,15 +186,17 @@ impl FormerKeys {
     /// Whether these keys of the box `member_id` show a removal or withdrawal of `former` in its mesh
     /// or a later one.
     pub fn shows_removal(&self, member_id: NodeId, former: &FormerName) -> bool {
-        self.shows_later_removal(member_id, former, 0)
+        self.shows_later_removal(member_id, former, 0, &[])
     }
 
-    /// Like [`Self::shows_removal`], but ignores the author's entries that precede `version`.
+    /// Like [`Self::shows_removal`], but ignores the author's entries that precede `version`, and the
+    /// lists of kept names with `replaced_list_versions`.
     pub(super) fn shows_later_removal(
         &self,
         member_id: NodeId,
         former: &FormerName,
         version: u64,
+        replaced_list_versions: &[u64],
     ) -> bool {
         let ids = Vec::from_iter(self.iter_former_ids(member_id, false));
         let is_former_member = |id: &NodeId| former.former_member_ids.contains(id);
@@ -196,7 +206,10 @@ impl FormerKeys {
         let (name, author) = (&former.name, former.author);
         let name_hash = NameHash::compute(name);
         let is_listed = |hash: u32| self.removed_name_hashes.contains(&hash);
-        let is_later = |hash| self.find_version(hash) >= Some(version);
+        let is_later = |hash| {
+            let mut versions = self.list_versions(hash).into_iter();
+            versions.any(|other| other >= version && !replaced_list_versions.contains(&other))
+        };
         let is_in_effect = is_listed(hash_name_in_effect(name_hash, author))
             || is_listed(hash_name_in_effect(name, author));
         let is_removed_in = |id: &NodeId| {
@@ -209,9 +222,9 @@ impl FormerKeys {
             || (!is_in_effect && (is_listed(former.tag) || is_later(hash_checkpoint(author))))
     }
 
-    /// Returns the highest version that follows `hash`. Boxes of 0.8.0 have published none, which
+    /// Returns the versions that follow `hash`. Boxes of 0.8.0 have published none, which
     /// counts as the highest possible one.
-    fn find_version(&self, hash: u32) -> Option<u64> {
+    fn list_versions(&self, hash: u32) -> Vec<u64> {
         let hashes = &self.removed_name_hashes;
         let indices = (0..hashes.len()).filter(|index| hashes[*index] == hash);
         let versions = indices.map(|index| match hashes[index + 1..] {
@@ -220,7 +233,10 @@ impl FormerKeys {
             }
             _ => None,
         });
-        Some(versions.max()?.unwrap_or(MAX_VERSION))
+        match Vec::from_iter(versions.flatten()) {
+            versions if versions.is_empty() && hashes.contains(&hash) => vec![MAX_VERSION],
+            versions => versions,
+        }
     }
 
     /// Whether these keys prove that the box `member_id` had the ID `former_id`.

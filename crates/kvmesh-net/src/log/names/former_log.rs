@@ -9,10 +9,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_log::legacy::names::hash_naming;
-use kvmesh_log::{Entry, Register};
+use kvmesh_log::{Entry, Key, Register};
 use kvmesh_platform::Disk;
 use serde::{Deserialize, Serialize};
 
+use super::former_keys::compute_list_version;
 use super::former_name::describe_file;
 use crate::log::segments::DIRECTORY;
 
@@ -66,6 +67,14 @@ impl OwnLog {
         namings.find(|naming| hash_naming(naming) == tag)
     }
 
+    /// Of the author's lists of kept names that a later one has replaced, as at a readmission.
+    pub fn list_replaced_list_versions(&self) -> Vec<u64> {
+        let entries = self.iter_entries();
+        let lists = entries.filter(|entry| entry.body().key == Key::KeptNames(self.author));
+        let ids = lists.flat_map(|list| list.body().supersedes.clone());
+        ids.map(|id| compute_list_version(&id)).collect()
+    }
+
     /// Returns the tags of the namings that have ended, or whose texts this box has had.
     pub fn list_known_tags(&self) -> Vec<u32> {
         let namings = self.iter_entries().filter(|entry| is_naming(entry));
@@ -113,11 +122,39 @@ impl NamingCopy {
         describe_file(path).save(disk, &copies).await
     }
 
+    /// Returns the author and the tag of every copy.
+    pub async fn list_tags(disk: &dyn Disk) -> io::Result<BTreeSet<(NodeId, u32)>> {
+        let mut tags = BTreeSet::new();
+        for path in Self::list_paths(disk).await? {
+            let copies = Self::load_file(disk, &path).await?;
+            tags.extend(copies.iter().map(|copy| (copy.author, copy.tag)));
+        }
+        Ok(tags)
+    }
+
+    /// Deletes the copies with the authors and tags of `tags`.
+    pub async fn remove_copies(disk: &dyn Disk, tags: &BTreeSet<(NodeId, u32)>) -> io::Result<()> {
+        for path in BTreeSet::from_iter(tags.iter().map(|(author, _)| Self::format_path(*author))) {
+            let mut copies = Self::load_file(disk, &path).await?;
+            copies.retain(|copy| !tags.contains(&(copy.author, copy.tag)));
+            describe_file(&path).save(disk, &copies).await?;
+        }
+        Ok(())
+    }
+
+    async fn list_paths(disk: &dyn Disk) -> io::Result<Vec<String>> {
+        let names = disk
+            .list(DIRECTORY)
+            .await?
+            .into_iter()
+            .map(|file| file.name);
+        let names = names.filter(|name| name.starts_with(COPIES_NAME_PREFIX));
+        Ok(names.map(|name| format!("{DIRECTORY}/{name}")).collect())
+    }
+
     pub async fn remove_files(disk: &dyn Disk) -> io::Result<()> {
-        for file in disk.list(DIRECTORY).await? {
-            if file.name.starts_with(COPIES_NAME_PREFIX) {
-                disk.remove(&format!("{DIRECTORY}/{}", file.name)).await?;
-            }
+        for path in Self::list_paths(disk).await? {
+            disk.remove(&path).await?;
         }
         Ok(())
     }

@@ -105,7 +105,10 @@ impl Names {
             // An enrolment of 0.8.0 has saved no version, so any evidence counts against its names.
             let naming = logs.iter().find_map(|log| log.find_naming(former.tag));
             let version = naming.map_or(0, |naming| get_clock_version(&naming));
-            let is_outdated = || self.is_outdated(&former, version, &own_keys, &key_source);
+            let log = logs.iter().find(|log| log.author == former.author);
+            let list_versions = log.map_or(Vec::new(), OwnLog::list_replaced_list_versions);
+            let is_outdated =
+                || self.is_outdated(&former, version, &list_versions, &own_keys, &key_source);
             let result = if former.author == self.log().local_id()
                 || former.body.is_empty()
                 || self.is_in_log(&former)
@@ -146,6 +149,7 @@ impl Names {
         &self,
         former: &FormerName,
         version: u64,
+        replaced_list_versions: &[u64],
         own_keys: &FormerKeys,
         key_source: &FormerKeySource,
     ) -> bool {
@@ -158,7 +162,7 @@ impl Names {
         !former.former_member_ids.is_empty()
             && key_source().iter().any(|(id, keys)| {
                 *id != self.log().local_id()
-                    && (keys.shows_later_removal(*id, former, version)
+                    && (keys.shows_later_removal(*id, former, version, replaced_list_versions)
                         || may_have_withdrawn(*id, keys))
             })
     }

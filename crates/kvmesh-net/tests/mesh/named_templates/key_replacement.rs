@@ -1,10 +1,16 @@
 //! Names across a replacement of the operator's key.
 
+use std::time::Duration;
+
+use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::KeyPair;
+use kvmesh_log::Value;
 use kvmesh_log::names::sign_removal_list;
-use kvmesh_net::log::names::StoredNames;
+use kvmesh_log::sync::{FormerNamingRequest, Request};
+use kvmesh_net::log::names::{FormerKeys, StoredNames};
 use kvmesh_net::mesh::{Invitation, MeshConfig, Operator};
+use kvmesh_net::transport::Service;
 use kvmesh_sim::get_node_address;
 
 use super::*;
@@ -152,6 +158,78 @@ fn name_that_a_revocation_has_removed_does_not_return() {
         operator.submit_change(mesh, &change, None).await.unwrap();
         building.move_boxes(0..BOX_COUNT).await;
         building.assert_names(&[&other_name]).await;
+    });
+}
+
+#[test]
+fn name_returns_although_a_box_has_only_its_authors_earlier_empty_list() {
+    run_simulation(async {
+        let mut building = Building::start().await;
+        let (cluster, author) = (&building.cluster, building.cluster.get_id(AUTHOR));
+        let (operator, mesh) = (&cluster.operator, &cluster.meshes[0]);
+        // The lists of an expulsion, and of the closure that admits the box again.
+        for value in [Value::Entries(Vec::new()), Value::AllEntries] {
+            if value == Value::AllEntries {
+                cluster.network.kill_node(1);
+            }
+            let register = operator.read_snapshot(mesh).await.unwrap().register;
+            let list = sign_kept_names(operator.key_pair(), &register, author, value, 0, [0; 16]);
+            mesh.log().append(&[list.unwrap()], &[]).await.unwrap();
+            sleep_seconds(60).await;
+        }
+        let name = name_text(building.get_author(), "recipes", "soup").await;
+        building.move_boxes(0..BOX_COUNT).await;
+        building.assert_names(&[&name]).await;
+    });
+}
+
+#[test]
+fn copy_is_deleted_once_its_name_has_returned() {
+    run_simulation(async {
+        let mut building = Building::start().await;
+        let name = name_text(&building.cluster.meshes[1], "recipes", "lentil soup").await;
+        name_text(building.get_author(), "recipes", "carrot cake").await;
+        building.move_boxes(0..AUTHOR).await;
+        building.assert_names(&[&name]).await;
+        let author = &building.cluster.meshes[1];
+        withdraw_name(author, &name).await.unwrap();
+        building.assert_names(&[]).await;
+        let files = building.cluster.network.get_disk(0).copy_files("");
+        let has_text = |text: &[u8]| {
+            (files.iter()).any(|(_, content)| content.windows(text.len()).any(|part| part == text))
+        };
+        assert!(!has_text(b"lentil soup"));
+        assert!(has_text(b"carrot cake"));
+    });
+}
+
+#[test]
+fn only_its_author_gets_a_copy() {
+    run_simulation(async {
+        let mut building = Building::start().await;
+        name_text(building.get_author(), "recipes", "soup").await;
+        let author = building.cluster.get_id(AUTHOR);
+        // Too few boxes move for the name to return.
+        building.move_boxes([0, 1, AUTHOR]).await;
+        sleep_seconds(120).await;
+        let disk = building.cluster.network.get_disk(AUTHOR);
+        let keys = encode(&FormerKeys::load(&disk).await.unwrap());
+        // Every member can read these signatures in the author's record.
+        let (signatures, _): (Vec<_>, Vec<u32>) = decode(&keys).unwrap();
+        let request = encode(&Request::GetFormerNaming(FormerNamingRequest {
+            author,
+            signatures,
+            known_tags: Vec::new(),
+            offset: 0,
+        }));
+        let (meshes, timeout) = (&building.cluster.meshes, Duration::from_secs(5));
+        let holder = building.credentials[0].key_pair.public_key();
+        for index in [1, AUTHOR] {
+            let transport = meshes[index].transport();
+            let response = (transport.call(holder, Service::Log, &request, 3, timeout)).await;
+            let has_text = response.is_ok_and(|page| page.windows(4).any(|part| part == b"soup"));
+            assert_eq!(has_text, index == AUTHOR);
+        }
     });
 }
 
