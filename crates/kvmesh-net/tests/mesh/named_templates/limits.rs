@@ -276,3 +276,34 @@ fn deferred_name_is_not_reported_as_absent() {
         assert_eq!(response, Response::Current);
     });
 }
+
+#[test]
+fn name_beyond_its_authors_space_is_not_reported_as_absent() {
+    run_simulation(async {
+        let cluster = Cluster::start(LinkConfig::flat(4), 4).await;
+        cluster.publish_template(0, "first").await.unwrap();
+        let mut templates = Vec::new();
+        for index in 0..5 {
+            let template = NamedTemplate::new("large", &index.to_string().repeat(60_000)).unwrap();
+            append_command(&cluster, 0, |command| {
+                // A blank card does not see its earlier names.
+                let register = &Default::default();
+                let command = NameCommand {
+                    register,
+                    ..command
+                };
+                command.sign_naming(&template, &[]).unwrap()
+            })
+            .await;
+            templates.push(template);
+        }
+        sleep_seconds(60).await;
+        let (mesh, name) = (&cluster.meshes[1], templates[4].name());
+        assert!(!mesh.names().has_name(name));
+        assert_ne!(request_model(mesh, name).await, Response::Current);
+
+        withdraw_name(&cluster.meshes[0], name).await.unwrap();
+        sleep_seconds(60).await;
+        assert_eq!(request_model(mesh, name).await, Response::Current);
+    });
+}
