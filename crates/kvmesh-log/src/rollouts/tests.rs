@@ -313,3 +313,24 @@ fn downloads_that_end_late_do_not_merge_the_waves() {
         assert!(delay.as_secs() >= 3600);
     }
 }
+
+#[test]
+fn late_box_ignores_the_wave_time_once_most_of_the_remaining_waves_have_switched() {
+    let mut zone = TestZone::new(8);
+    zone.rollout.min_wave_time_s = 86_400;
+    zone.run_boxes(|_| Some(create_success()));
+    let first_wave = zone.list_first_wave();
+    for late_index in (0..8).filter(|index| !first_wave.contains(index)) {
+        for (_, fingerprint) in &mut zone.members {
+            *fingerprint = NEW_FINGERPRINT;
+        }
+        zone.members[late_index].1 = OLD_FINGERPRINT;
+        let (id, now) = (&zone.members[late_index].0, Instant::now());
+        let mut timer = WaveTimer::new(REPORT_TIMEOUT, now);
+        assert!(
+            timer
+                .poll_turn(&zone.compute_waves(), id, true, now)
+                .is_zero()
+        );
+    }
+}

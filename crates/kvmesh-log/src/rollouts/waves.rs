@@ -81,12 +81,12 @@ pub struct Waves {
     outcomes: BTreeMap<NodeId, Outcome>,
     pause_percent: usize,
     wave_time: Duration,
-    /// The operator's. It also applies to a box that has missed its turn.
+    /// The operator's. It also applies to a box that has missed its turn, until its wave is over.
     min_wave_time: Duration,
     spacing: Duration,
     lacks_origin: bool,
     /// The members that list the fingerprint which the first wave has reported.
-    switched_count: usize,
+    switched_ids: BTreeSet<NodeId>,
     /// Those that the first wave has reported, if the rollout changes the fingerprint.
     new_fingerprints: BTreeSet<Fingerprint>,
     /// That of [`COMMON_PERCENT`] of the members.
@@ -162,9 +162,10 @@ impl Waves {
         Self {
             lacks_origin: origin_count > 0
                 && !(ids[..origin_count].iter()).any(|id| outcomes.contains_key(id)),
-            switched_count: (fingerprints.iter())
-                .filter_map(|fingerprint| member_counts.get(fingerprint))
-                .sum(),
+            switched_ids: (members.iter())
+                .filter(|(_, fingerprint)| fingerprints.contains(fingerprint))
+                .map(|(id, _)| *id)
+                .collect(),
             new_fingerprints: fingerprints,
             common_fingerprint: common_fingerprint.map(|(fingerprint, _)| *fingerprint),
             spacing: spacing_per_member * ids.len() as u32,
@@ -237,7 +238,16 @@ impl Waves {
 
     /// Whether boxes behind `id` have switched, so that it has been off or downloading.
     fn has_turn_passed(&self, id: &NodeId) -> bool {
-        self.switched_count > self.iter_first_wave().count() + self.find_later_position(id).0
+        // No box is behind the last one.
+        let switched_count = self.switched_ids.len() + usize::from(self.is_wave_over(id));
+        switched_count > self.iter_first_wave().count() + self.find_later_position(id).0
+    }
+
+    /// Whether most boxes of the wave of `id` and of the later ones have switched.
+    fn is_wave_over(&self, id: &NodeId) -> bool {
+        let groups = (self.groups.iter()).skip_while(|ids| !ids.contains(id));
+        let switched_ids = (groups.clone().flatten()).filter(|id| self.switched_ids.contains(id));
+        2 * switched_ids.count() > groups.flatten().count()
     }
 
     /// Returns the time from the first wave's end to the turn of `id`, or `None` in the first wave.
@@ -251,6 +261,10 @@ impl Waves {
             return None;
         }
         let (index, wave_number) = self.find_later_position(id);
+        // Each restart begins the delay again, so a box with short uptimes would never switch.
+        if has_missed_turn && self.is_wave_over(id) {
+            return Some(Duration::ZERO);
+        }
         if has_missed_turn {
             return Some(self.min_wave_time * wave_number);
         }
