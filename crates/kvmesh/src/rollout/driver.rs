@@ -136,6 +136,11 @@ impl<M: Machine, H: Host> Driver<M, H> {
             notes.extend(self.list_notes(view, report.phase));
             notes.retain(|note| !context_notes.contains(note));
             notes.extend(context_notes);
+            // Only a failure counts as a problem in `doctor` and in the building view.
+            let lacks_model = kind == RolloutKind::Model && self.startup.load_error.is_some();
+            if lacks_model && !report.phase.is_failure() {
+                report.phase = Phase::DiskError;
+            }
             status.reports.push(report);
             (status.details.paused_kinds).extend(view.is_paused().then_some(kind));
         }
@@ -268,7 +273,9 @@ impl<M: Machine, H: Host> Driver<M, H> {
         let attempt = (state.attempts[kind].as_ref())
             .filter(|attempt| attempt.selection.rollout_id == view.rollout.id)?;
         let other_target = &self.startup.running_targets[get_other_kind(kind)];
-        (state.extension.checked_targets[kind].as_ref() == Some(other_target)).then_some(())?;
+        // Release 0.8.0 saved no such target, so its failures are retried unless a pause prevents that.
+        let checked_target = state.extension.checked_targets[kind].as_ref();
+        (checked_target.map_or(view.is_paused(), |target| target == other_target)).then_some(())?;
         attempt.failure.clone().or_else(|| {
             let message =
                 format!("{MAX_START_COUNT} attempts were interrupted or found damaged files");

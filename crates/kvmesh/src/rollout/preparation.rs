@@ -72,7 +72,10 @@ impl<M: Machine, H: Host> Driver<M, H> {
         });
         let check = match check {
             Some(check) => check,
-            None => self.check_files(&plan).await?,
+            None => {
+                self.save_first_attempt(&plan).await?;
+                self.check_files(&plan).await?
+            }
         };
         if !is_final {
             self.passed_check = Some(check);
@@ -137,6 +140,27 @@ impl<M: Machine, H: Host> Driver<M, H> {
             && rollout.target != *target
             && *target != startup.running_targets[view.kind]
             && startup.load_error.is_none()
+    }
+
+    /// Precedes the links of a model. Without it, a start would take them for the sign of a lost
+    /// state file, or exit if the box's own model does not load, although it has another.
+    async fn save_first_attempt(&mut self, plan: &Plan) -> anyhow::Result<()> {
+        let (kind, startup) = (RolloutKind::Model, &mut self.startup);
+        let view = (plan.views.first()).filter(|view| view.kind == kind);
+        let state = (startup.state.as_ref())
+            .filter(|state| startup.knows_selections() && state.attempts[kind].is_none());
+        let Some((view, mut state)) = view.zip(state.cloned()) else {
+            return Ok(());
+        };
+        state.attempts[kind] = Some(Attempt {
+            selection: Selection::from(view),
+            required_prompt: None,
+            start_count: 0,
+            failure: None,
+        });
+        startup.machine.save_state(&state).await?;
+        startup.state = Some(state);
+        Ok(())
     }
 
     /// Fails if the next process could not read what it needs, or would have no model after a

@@ -491,3 +491,69 @@ async fn setting_that_has_failed_on_a_box_does_not_block_a_later_one() {
         2
     );
 }
+
+/// Returns one box whose turn in the rollout of `model_name` has come.
+async fn create_history_with_due_box(state: BoxState, model_name: &str) -> History {
+    let mut history = History::new(0, false);
+    history.add_box();
+    history.run_step().await;
+    *history.boxes[0].sim.state.borrow_mut() = state;
+    let rollout = Rollout::new(1, create_model_target(model_name), Target::default());
+    history.submit_rollout(RolloutKind::Model, rollout);
+    history.upload_model(0);
+    for _ in 0..3 {
+        tokio::time::advance(STEP_TIME).await;
+        history.boxes[0].advance_process(false).await;
+    }
+    history
+}
+
+#[tokio::test(start_paused = true)]
+async fn box_without_its_own_model_switches_after_a_restart() {
+    let state = BoxState {
+        memory_size: 6,
+        is_own_model_deleted: true,
+        ..BoxState::default()
+    };
+    let mut history = create_history_with_due_box(state, "large").await;
+    history.boxes[0].process = Process::Starting(None);
+    for _ in 0..2 {
+        history.run_step().await;
+    }
+    let progress = history.poll_progress(RolloutKind::Model).unwrap();
+    assert_eq!(progress.failed_count, 1, "a box without a model reports it");
+    assert!(history.settle_rollouts().await);
+    history.check_final_targets();
+}
+
+/// Links without a state file count as a lost selection.
+#[tokio::test(start_paused = true)]
+async fn box_saves_its_state_before_it_links_a_model() {
+    let state = BoxState {
+        memory_size: 6,
+        ..BoxState::default()
+    };
+    let history = create_history_with_due_box(state, "large").await;
+    let state = history.boxes[0].sim.state.borrow();
+    assert!(state.links.contains("large") && state.saved_state.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn failure_saved_by_release_0_8_is_reported_during_its_pause() {
+    let state = BoxState {
+        memory_size: 6,
+        ..BoxState::default()
+    };
+    let mut history = create_history_with_due_box(state, "huge").await;
+    for _ in 0..2 {
+        for _ in 0..5 {
+            history.run_step().await;
+        }
+        let progress = history.poll_progress(RolloutKind::Model).unwrap();
+        assert!(progress.is_paused() && progress.failed_count == 1);
+        let test_box = &mut history.boxes[0];
+        let mut state = test_box.sim.state.borrow_mut();
+        state.saved_state.as_mut().unwrap().extension = Default::default();
+        test_box.process = Process::Starting(None);
+    }
+}
