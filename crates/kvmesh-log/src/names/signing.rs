@@ -187,14 +187,10 @@ impl NameCommand<'_> {
     /// The version is a hybrid logical clock. It exceeds that of every entry that the box has seen,
     /// and with a client's clock also those of its other disks.
     fn create_body(&self, key: Key, value: Value, earlier_change: &Change) -> EntryBody {
-        let own_entries = self
-            .register
-            .list_author_entries(self.key_pair.public_key());
-        let latest_version = own_entries
-            .into_iter()
-            .chain(&earlier_change.entries)
+        let stored_version = get_latest_version(self.register, self.key_pair.public_key());
+        let latest_version = (earlier_change.entries.iter())
             .map(|entry| NameMarker::new(entry).get_version())
-            .fold(TAGGED_WITHDRAWAL_VERSION, u64::max);
+            .fold(stored_version, u64::max);
         let time_ms = self.issued_unix_ms.min(MAX_VERSION_TIME_MS);
         EntryBody {
             key,
@@ -216,6 +212,16 @@ impl NameCommand<'_> {
     fn sign_body(&self, body: EntryBody) -> Result<Arc<Entry>, EntryError> {
         Entry::sign(self.operator, self.key_pair, body)
     }
+}
+
+/// Returns the hybrid logical clock of `author`. The times of its lists of kept names are part of it,
+/// so that a reopened list ends exactly the namings that precede it.
+fn get_latest_version(register: &Register, author: NodeId) -> u64 {
+    let lists = register.list_entries(&Key::KeptNames(author)).iter();
+    (register.list_author_entries(author).into_iter())
+        .map(|entry| NameMarker::new(entry).get_version())
+        .chain(lists.map(|list| list.body().issued_unix_ms))
+        .fold(TAGGED_WITHDRAWAL_VERSION, u64::max)
 }
 
 /// Returns the heads of `key` and its latest other entries. The lists are short, because they count
@@ -250,7 +256,8 @@ pub fn sign_kept_names(
         value,
         version: register.list_entries(&key).len() as u64 + 1,
         supersedes: register.list_seen_ids(&key),
-        issued_unix_ms,
+        issued_unix_ms: issued_unix_ms
+            .max(get_latest_version(register, author).min(MAX_VERSION_TIME_MS)),
         nonce,
     };
     Entry::sign(&operator_key_pair.public_key(), operator_key_pair, body)

@@ -16,8 +16,8 @@ use crate::blob::BlobRef;
 use crate::body::{Key, Value};
 use crate::entry::Entry;
 use crate::id::{EntryId, NameHash};
-use crate::names::is_list_of_removal;
 use crate::names::retention::select_retained;
+use crate::names::{NameMarker, is_list_of_removal};
 
 /// Puts the lists of kept names first, newest first. In another order, a list could delete a name
 /// that a later list of the same batch admits.
@@ -26,6 +26,20 @@ pub fn sort_for_insertion(entries: &mut [Arc<Entry>]) {
         let is_list = matches!(entry.body().key, Key::KeptNames(_));
         Reverse(is_list.then_some(entry.body().version))
     });
+}
+
+/// Of the concurrent `lists`, all count, unless one is a removal.
+fn select_lists(lists: &[Arc<Entry>]) -> &[Arc<Entry>] {
+    let removal = lists.iter().find(|list| is_list_of_removal(list));
+    removal.map_or(lists, std::slice::from_ref)
+}
+
+fn collect_kept_ids(lists: &[Arc<Entry>]) -> BTreeSet<EntryId> {
+    let ids = lists.iter().flat_map(|list| match &list.body().value {
+        Value::Entries(ids) => &ids[..],
+        _ => &[],
+    });
+    ids.copied().collect()
 }
 
 impl Register {
@@ -170,12 +184,18 @@ impl Register {
         new_entry: Option<&Arc<Entry>>,
     ) -> Option<Vec<Arc<Entry>>> {
         let mut entries = self.collect_candidates(author, new_entry);
-        let kept_ids = self.list_kept_ids(author);
-        if kept_ids.is_none() && !self.is_member(&author) {
+        let mut lists = select_lists(self.list_heads(&Key::KeptNames(author))).to_vec();
+        if lists.is_empty() && !self.is_member(&author) {
             return None;
         }
+        // A final list deletes withdrawals too, so once reopened it still ends the earlier namings.
+        let is_open = self.has_open_list(author);
+        if is_open {
+            lists = select_lists(&self.list_reopened_lists(author)).to_vec();
+        }
         // A read of the quorum brings the list without the revocation, so it applies to a member too.
-        if let Some(kept_ids) = kept_ids.filter(|_| !self.has_open_list(author)) {
+        if let Some(list_time_ms) = lists.iter().map(|list| list.body().issued_unix_ms).max() {
+            let kept_ids = collect_kept_ids(&lists);
             // The operator may have listed a name without having seen its withdrawal. An imported
             // one names no ID, and must outlast the naming that it deletes.
             let may_end_kept_name = |entry: &Entry| match entry.is_imported() {
@@ -184,7 +204,9 @@ impl Register {
             };
             entries.retain(|entry| {
                 kept_ids.contains(&entry.id())
-                    || (entry.body().value == Value::Removed && may_end_kept_name(entry))
+                    || (is_open && NameMarker::new(entry).get_version() > list_time_ms)
+                    || (entry.body().value == Value::Removed
+                        && (is_open || may_end_kept_name(entry)))
             });
         }
         Some(select_retained(entries))
@@ -227,25 +249,19 @@ impl Register {
         removed_entries
     }
 
-    /// Of concurrent lists, all count, unless one is a removal.
-    fn select_lists(&self, author: NodeId) -> &[Arc<Entry>] {
-        let heads = self.list_heads(&Key::KeptNames(author));
-        let removal = heads.iter().find(|head| is_list_of_removal(head));
-        removal.map_or(heads, std::slice::from_ref)
-    }
-
-    /// Returns `None` if the operator has listed none.
-    fn list_kept_ids(&self, author: NodeId) -> Option<BTreeSet<EntryId>> {
-        let heads = self.select_lists(author);
-        let ids = heads.iter().flat_map(|head| match &head.body().value {
-            Value::Entries(ids) => &ids[..],
-            _ => &[],
+    /// Returns the last final lists of `author` that a later list has superseded.
+    fn list_reopened_lists(&self, author: NodeId) -> Vec<Arc<Entry>> {
+        let key = Key::KeptNames(author);
+        let mut lists = self.list_entries(&key).to_vec();
+        lists.retain(|list| {
+            list.body().value != Value::AllEntries && !self.list_heads(&key).contains(list)
         });
-        (!heads.is_empty()).then(|| ids.copied().collect())
+        let is_last = |list: &&Arc<Entry>| !lists.iter().any(|other| other.supersedes(list));
+        lists.iter().filter(is_last).cloned().collect()
     }
 
     fn has_open_list(&self, author: NodeId) -> bool {
-        let mut heads = self.select_lists(author).iter();
+        let mut heads = select_lists(self.list_heads(&Key::KeptNames(author))).iter();
         heads.any(|head| head.body().value == Value::AllEntries)
     }
 

@@ -164,3 +164,37 @@ fn name_that_follows_a_reopened_list_is_loaded_in_any_order() {
         entries.rotate_left(1);
     }
 }
+
+#[test]
+fn reopened_list_revives_no_ended_name_whatever_the_clocks() {
+    let (operator, author) = (create_key_pair(0), create_key_pair(1).public_key());
+    for (is_removal, list_time_ms) in [(true, 0), (true, 1 << 45), (false, 0), (false, 1 << 45)] {
+        let mut card = Card::new(1);
+        let [soup, _] = ["soup", "cake"].map(|text| card.name_text(text).unwrap());
+        let outdated_register = card.register.clone();
+        card.withdraw_text("cake").unwrap();
+        let final_list = if is_removal {
+            sign_removal_list(&operator, &card.register, author, list_time_ms)
+        } else {
+            let (value, nonce) = (Value::Entries(vec![soup.id()]), [0; 16]);
+            sign_kept_names(
+                &operator,
+                &card.register,
+                author,
+                value,
+                list_time_ms,
+                nonce,
+            )
+        };
+        card.register.extend([final_list.unwrap()]);
+        card.register.extend([sign_open_list(&card.register)]);
+        card.has_clock = false;
+        card.name_text("tea").unwrap();
+
+        let merged = merge_registers(&outdated_register, &card.register);
+        let states = ["soup", "cake", "tea"].map(|text| is_named(&merged, text));
+        assert_eq!(states, [!is_removal, false, true]);
+        card.name_text("soup").unwrap();
+        assert!(is_named(&merge_registers(&merged, &card.register), "soup"));
+    }
+}
