@@ -29,3 +29,13 @@ A box of 0.8.0 that passes such a publication to a newer one gets no response, a
 `overlapping_publications_spread_at_once_without_a_tree` still failed, with 474 packets sent per box instead of 415, and a limit of 465. That cause was not traced; fewer publications fit an inline offer.
 So a template's first publication signs no second entry. **That leaves a part of P110:** if another computer has staged that new name twice without a confirmation, its last text stays staged. A single staging is ended by its version.
 A burst of edits to existing templates has the cost.
+
+The second entry also made `running_group_behind_a_slow_link_inserts_no_replaced_text` fail its precondition, that a text has not crossed 10 kbit/s after 60 s. It only changes which chunks the link drops. The text reached the first of the other boxes after these times, among nine:
+
+| Publication | Seeds 1, 2 and 3 | Seeds 1 to 30 | Within 60 s |
+| --- | --- | --- | --- |
+| One entry | 67, 63 and 68 s | 54 to 115 s, median 80 s | 1 of 30 |
+| Two entries | 56, 94 and 84 s | 56 to 115 s, median 89 s | 1 of 30 |
+| Two entries, at 5 kbit/s | | 104 to over 200 s | 0 of 30 |
+
+Undoing W780's fix or the wider acknowledgement changed none of the first three seeds. Among 30 boxes, no run had the text there within 200 s, with either publication.

@@ -14,3 +14,5 @@ The test is `withdrawal_that_the_operator_had_not_seen_ends_a_kept_name`.
 
 Only the old boxes know the difference, before step 2. The command therefore warns while a member runs 0.7.0, and tells how to compare the names there. Refusing the revocation until then would keep a stolen box in the mesh.
 The same holds for a name that only the old side has confirmed. A withdrawal is also lost if a later name has replaced it in its slot.
+
+An independent test checked step 2 on the released program: the old box deletes the withdrawal's file when it saves the revocation. Step 1 rests on the separate protocols, and on commands that reach no box of 0.7.0.
