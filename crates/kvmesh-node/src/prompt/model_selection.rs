@@ -200,7 +200,10 @@ impl Node {
     ) -> Result<Selection, SelectError> {
         let name = name.unwrap_or_default();
         // Without a permit, so that requests that wait for templates exclude none for the base model.
-        if let Some(mesh) = self.mesh().filter(|_| self.is_default_name(name)) {
+        if let Some(mesh) = self
+            .mesh()
+            .filter(|mesh| self.is_unused_default_name(mesh, name))
+        {
             mesh.currency().wait_for_first_read().await;
         }
         let has_tools = matches!(&request.prompt, Prompt::Chat { tools, .. } if !tools.is_empty());
@@ -383,10 +386,13 @@ impl Node {
         self.resolve_model(name, is_template_current).await
     }
 
-    /// Whether `name` is derived from the model file. Only a box with another name publishes under it.
-    fn is_default_name(&self, name: &str) -> bool {
+    /// Whether `name` is derived from the model file, and no known template has it. Only a box with
+    /// another name publishes under it.
+    fn is_unused_default_name(&self, mesh: &Mesh, name: &str) -> bool {
         let info = self.model_info();
-        !info.has_custom_name && [name, strip_tag(name)].contains(&&*info.name)
+        !info.has_custom_name
+            && [name, strip_tag(name)].contains(&&*info.name)
+            && !mesh.has_template(&info.name)
     }
 
     /// Returns [`SelectedModel::is_template_current`].
@@ -398,11 +404,7 @@ impl Node {
             // An enrolled box with unreadable files may have a template of this name.
             None if base_model.is_some() => self.check_mesh_files().err().map(|_| false),
             None => self.check_mesh_files().map(|()| None)?,
-            Some(mesh)
-                if name.is_empty()
-                    || self.is_default_name(name)
-                        && !mesh.has_template(&self.model_info().name) =>
-            {
+            Some(mesh) if name.is_empty() || self.is_unused_default_name(mesh, name) => {
                 Some(mesh.currency().is_current())
             }
             Some(mesh) => {

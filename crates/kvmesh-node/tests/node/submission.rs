@@ -242,3 +242,22 @@ fn template_that_is_replaced_while_its_prompt_is_tokenized_still_precedes_the_to
         assert_eq!(tokio::join!(generate_answer(), replace_text).0, expected);
     });
 }
+
+#[test]
+fn template_with_the_default_model_name_waits_once_after_an_outage() {
+    run_simulation(async {
+        let mesh = TestMesh::start(5, Settings::default()).await;
+        let name = mesh.nodes[4].model_info().name.clone();
+        mesh.publish_template(&name, "Rules").await;
+        sleep_seconds(120).await;
+        (mesh.network).set_packet_filter(|packet| packet.source != 4 && packet.destination != 4);
+        sleep_seconds(120).await;
+        let start_time = Instant::now();
+        let submission = mesh.nodes[4].submit_to_model(Some(&name), create_request("Hello", 0));
+        let (model, _) = submission.await.unwrap();
+        assert_eq!(model.template_version, Some(1));
+        assert_eq!(model.is_template_current, Some(false));
+        let wait_time = start_time.elapsed();
+        assert!(wait_time <= Duration::from_secs(2), "{wait_time:?}");
+    });
+}
