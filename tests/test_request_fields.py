@@ -55,7 +55,8 @@ PRECONDITIONS: dict[str, Fields] = {
     "presence_penalty": {"frequency_penalty": 1},
     "n_predict": {"max_tokens": None, "n_predict": 2},
     "stream_options": {"stream": True},
-    "response_format": {"response_format": {"type": "json_object"}, "messages": MESSAGES[:1]},
+    # A format's value that the prompt lacks can get a 400.
+    "response_format": {"response_format": {"type": "json_object"}, "messages": MESSAGES[:1], "prompt": "In the hall:"},
     "tool_choice": {"tools": TOOLS},
     "add_generation_prompt": {"messages": MESSAGES[:1]},
     "continue_final_message": {"messages": MESSAGES[:1]},
@@ -141,7 +142,8 @@ def get_refusal(url: str, route: str, fields: Fields) -> str:
 
 @pytest.mark.parametrize(("route", "name", "value"), list_cases(EFFECTIVE))
 def test_field_changes_the_result(model_url: str, route: str, name: str, value: Any) -> None:
-    fields = {key: item for key, item in PRECONDITIONS.get(name, {}).items() if (route, key) != (TEXT, "messages")}
+    foreign_key = "messages" if route == TEXT else "prompt"
+    fields = {key: item for key, item in PRECONDITIONS.get(name, {}).items() if key != foreign_key}
     assert get_result(model_url, route, fields | {name: value}) != get_result(model_url, route, fields)
 
 
