@@ -2,7 +2,7 @@
 
 Each file records one design decision: the problem, every option with its numbers, and what failed. An entry describes the code of its time; the [manual](../README.md#documentation) describes today's.
 
-[bugs/](bugs/) has one file for each bug, named by its ID. The letter gives its kind: L for lost data, W for a wrong answer, H for a hang or crash, S for security or privacy, P for a missed promise or another fault, and X for a fault of the tests.
+[bugs/](bugs/) has one file for each bug, named by its ID. The letter gives its kind: L for lost data, W for a wrong answer, H for a hang or crash, S for security or privacy, P for a missed promise or another fault, and X for a fault of the tests. [open-bugs.md](open-bugs.md) lists the open ones that the README omits.
 
 ## Fetching and serving prompts
 
@@ -61,6 +61,11 @@ Each file records one design decision: the problem, every option with its number
 - [The roster in the log](roster.md)
 - [The size of the control plane](control-plane-size.md)
 - [The operator's commands and the building view](operator-tools.md)
+- [A command signs every value that it asserts](asserted-values.md)
+- [The names of a box that has left](departed-authors.md)
+- [Names across a replacement of the operator's key](names-across-key-replacement.md)
+- [Catch-up is bounded by bytes](catch-up-window.md)
+- [One confirmation for the whole site](site-confirmation.md)
 
 ## Network
 
@@ -97,6 +102,7 @@ Each file records one design decision: the problem, every option with its number
 - [Bounding the state that waits for flash](export-memory.md)
 - [Flat memory: expire by age, not only by count](flat-memory.md)
 - [Memory, and the default context](memory.md)
+- [One memory budget](memory-budget.md)
 
 ## Engine and codec
 

@@ -1,0 +1,82 @@
+# Open bugs without a row of their own in the README
+
+Most have no test that is expected to fail. [bugs/](bugs/) has a file for those that have had an attempt.
+
+## What recent fixes have left
+
+| ID | Remainder |
+| --- | --- |
+| L458 | A name outside the roster, or over its author's limits, still yields once about 380 boxes of the roster fill the space |
+| L31 | After a key replacement, a dishonest member can keep a name private. A kept name whose box never returns is only exported |
+| W743 | Another computer's failed edit still beats a repeated publication, if the repeating computer signed that version itself |
+| P110 | Two unconfirmed stagings of a new name survive its first publication |
+| W78 | If a started box's read takes over 1.8 s, a request for the default model name omits a template of that name, flagged as not current |
+| W402 | With blank cards in two of three boxes and the third cut off, a confirmed template gets a 503 |
+| W406 | A box other than the author, on an old card, can spread a withdrawn name |
+| W550 | A zone that is removed during an outage stays current until it reconnects |
+| W702 | With sharing off in a large building, an unknown name usually gets a 503 after 15 s instead of a 404 |
+| W526 | JSON mode's forced `{` can return only the first of several records. A profile lowers one six-tool client's right calls from 265 to 231 of 360 ([measurements](output-rule.md)) |
+| P428 | About 12 % of Home Assistant's commands get a 400 with the default model |
+| H556 | The busiest measured box keeps 19 MB free, without 1,200 members or a full library of marked texts. Registering a text still tokenizes on the async thread |
+| H566, H567 | A restarting box of 0.8.0 renews the wait for a lost text. A dead box that returns can spread its unfinished proposal |
+| S411 | A box that claims protocol version 2 keeps receipts off for its zone |
+| S585 | A withdrawn text stays shared if its file is unreadable from the withdrawal until a restart |
+
+## Known from 0.8.0
+
+The figures are those of 0.8.0, and were not measured again.
+
+| ID | Bug |
+| --- | --- |
+| L401 | During the upgrade from 0.7.0, old and new boxes cannot communicate, and each side confirms its own edits. Any entry of 0.8.0 outranks an imported record, so a later edit that the old side confirmed is flagged and not in effect after the merge |
+| L270 | Remainder. The one-time review of closures of 0.6.0 or earlier permanently expels an honest box that is off, if neither the operator's computer nor nine tenths of the members have its record |
+| L39 | Remainder. An edit that blank cards confirm is not in effect after the merge if the computer's clock is behind the building's last edit. It stays stored and flagged |
+| L51 | Remainder. If no saved private block is readable before the first encryption, the key file is still renamed away and back. A power loss then can lose the key and every saved private block, on a file system without atomic renames |
+| W403 | Boxes that are cut off together and hear each other, such as a zone without its cable or one side of a partition, insert a replaced text with `is_template_current: true` for as long as the cut lasts. A single cut-off box does so for up to 30 or 50 s |
+| W405 | If an edit's entry spreads and its text is lost with its holders, requests for that template wait 60 s and get a 503, for four minutes (remainder of P89). The box then inserts the previous text, marked as not current |
+| W68 | Remainder, untraced. Among 600 members of which most are off, a reconnected box lacks a confirmed edit after the promised 30 s |
+| W25 | An origin and a verifier that sign the same wrong state change other boxes' answers until each has recomputed the template while idle. Two given members can do so for about 2 % of the marked templates |
+| H639 | An operator who imports a library floods the mesh, without any fault. With a template every 3 s, 600 boxes send 2,338 control packets/s, and two zones fill a channel to 101 %. With 1,500 boxes, and 120 templates from eight boxes at intervals of 2 s, 106 catalogs are late. With 5,000 boxes and 21 publications a minute through several zones, a command failed after 125 with "only 0 of the 8 required quorum members responded". The guide's "leave a minute between long ones" is no fix |
+| H408 | 600 boxes whose links each lose 25 %, without link-layer retransmissions, do not form a mesh: after an hour, the first box knows 464 members. The guarantee says that a box can join over a path that loses 90 %. The boxes that fail have paths that deliver under 2.5 %, which the promise does not cover |
+| H42 | Remainder. With a model that runs on llama.cpp's backend, ggml's threads still spin, so one other busy process stalls the engine. In 0.7.0 that made a box at least 35 times slower |
+| S412 | Two dishonest members make a restarted box use an older template until its next sync, or refuse requests. One suffices for a refusal in the first one to ten minutes after a start |
+| S27 | Boxes that all missed a revocation, and reach no box that has it, serve the revoked box. So does another zone's gateway whose directory still lists it |
+| S413 | Under the 802.11s model, a revocation took 178 s among 600 boxes, against the promised 60 s. Untraced, so it may be neither S28 nor H264 |
+| S414 | A box with an old or empty disk sends a revoked box later log entries, whose hashes of texts and names can confirm a guess. The guarantee said "receives nothing" until an audit failed on this |
+| S415 | Names' entries have no total limit, so the 1,500 boxes of an open invitation can take about 100 MB of each box's memory (an estimate), and 320 KiB of flash each. A 512 MB box has about 44 MB available. The guarantee says that no member can exhaust another's memory or flash |
+| S161 | Remainder. Until the first closure, the holder of the invitation gets quorum seats in proportion to its boxes. It can block every change, and give restarted boxes old texts |
+| S48 | Remainder. `http.plain_networks` defaults to all networks, so a box that listens on the network accepts its API key and prompts in plain HTTP through neighbors' relays. Only `doctor` warns |
+| S416 | An enrolled box that knows the office box's API key can pass for it in a command's TLS proof |
+| S135 | Remainder. A box that lacks the template reports its use at the first token, whose time depends on the household's tools. The threat model says that nothing shows them |
+| S417 | With `mesh.sharing=false`, the time of a rollout's restart depends on running answers, hidden only statistically. The threat model says that such a box sends nothing that depends on a prompt |
+| L52 | Remainder. If the second step of `revoke` fails, the list of kept names stays open, and a box that missed the revocation passes on new names of the revoked box until the next `revoke` or `invite --close` |
+| S3 | Remainder, removed from the README. A relabeled box that 0.6.0 or earlier expelled, and that returns before the first command reaches nine in ten members, is a member again until it is revoked |
+| S29 | Remainder. A recorded handshake can be replayed once after each restart of its receiver, which interrupts a session, counts a use again, or outdates a catalog for 80 s |
+| S50 | Remainder. A prepared card that boots again before it is copied gives all copies one SSH host key, which any resident can read |
+| S49 | Remainder. The default swap of Raspberry Pi OS writes prompts to the card unencrypted. The package does not prevent it, and `doctor` only warns |
+| S20 | Remainder. A polled box whose ledger file is lost answers an expired operator's link once more, and a dishonest viewing box can postpone a link's 12 hours |
+| S419 | Any member can pause a rollout with a false failure report, which also delays a corrected model |
+| P640 | An edit of the house text, after which the operator republishes the templates that extend it (141 publications in four minutes), takes 38 % of the busiest channel and 3,171 packets/s among 600 boxes. The p99 excess is 9.5 s |
+| P641 | The fuzz seeds 1098 and 3003 have catalogs up to 4.7 s late. So do four of the project's own large cases, which its README calls passing or timing-dependent |
+| P642 | If power returns feeder by feeder, and a third of the boxes are up for a minute before the rest, their prompts wait up to 56 s, and the p99 excess is 46 s. No quorum is reachable meanwhile. The manual's figure of 0.5 s covers only a common return |
+| P420 | On the last fuzzed build, 8 of 20 seeds with 600 boxes fail under 802.11s, and 4 of 40 with free routes. Catalogs take up to 124 s, and 181 s on an earlier build, against the promised 30 s. None was traced, and they are assigned to known issues only by symptom |
+| P421 | With free routes and 600 boxes, catalogs were 17 to 24 s late within a new partition, and 0.1 s late in a one-way partition. Untraced |
+| P472 | Under the 802.11s model, 1,000 boxes need about 35 s to find their paths after an outage of all radios, and catalogs and quorum reads wait for that. It is listed as an exception instead of a known issue |
+| P422 | After a restart, neighbors keep the box's last summary, or copy it from a third box, so unverified and damaged blocks stay listed. In one seed a summary with a damaged block even arrived after the restart. The brief says that a restarted box serves a block intact or does not advertise it |
+| P423 | A rollout's model switch, without any fault, sent 469 control packets/s in its first five minutes. The limit of 250 has no exception for that, and P7's row names only edits |
+| P424 | Control traffic takes 12.1 % of the busiest collision domain with a fifth of the boxes failing, 21.8 % with an edit a minute, and 31.9 % after mass wipes, against the target of 10 % in any five minutes. It also delays the copies that would end the waits |
+| P115 | Remainder. If all 600 boxes get a request at a common start, the median waits 16 to 19 s, and the longest 29 s. The manual's table says "one round trip" |
+| P427 | During an outage, and permanently on a revoked box, every request for a template waits 1.8 s. 0.7.0 mostly answered at once after the first minute |
+| P290 | Remainder. A rolled-out context can be too short for a resident's named template, whose requests then get a 400. The box counts as done, so the rollout continues |
+| P429 | A rollout's failures pause only their own zone, so every other zone tries a bad model by itself. The check proves only that a model answers |
+| P431 | A zone whose gateways all have another model or sharing off has no origin, so none of its boxes can fetch a published template. So have smaller groups with another model (remainder of P34) |
+| P432 | With an edit every five minutes, a box never saved the new text's state on flash in 330 of 1,800 cases, and otherwise after 85 s at the median. Untraced |
+| P433 | During an upgrade from 0.7.0, revocations and withdrawals do not cross between old and new boxes, and single prompts took up to 19 s. The guarantee says only that boxes can be upgraded one at a time |
+| P434 | Targets are missed: p99 excess of 1.05 s on 5,000 processes (1 s), control airtime of 2.2 to 7.8 % (2 %), one granite seed at 2.02 s (2 s), and rollouts at 2.0 times their roofline (1.5). |
+| P632 | Open the link of `kvmesh dashboard`, and run `rollout config cache.budget_bytes=2000000000`. After 5 s only "this link has expired", 7 of 7 times, because the office box restarts in the first wave (`derive_session_id`). Later links lose the usage of later waves |
+| P633 | Ask with 47,000 characters. The error is 8,584 px below the echoed prompt. A long prompt that fits hides its progress likewise |
+| P634 | Name a text, kill the other boxes, press Withdraw. It vanishes with its button, and looks withdrawn after a reload, while neighbors list it. An unconfirmed name looks confirmed, and an interrupted one looks failed |
+| P635 | Kill four of six boxes, restart one, and open the view on the sixth. Five, with the advice to revoke the running one |
+| P636 | Kill one of six, and follow the quorum warning. `quorum update` changes nothing, since every box is a member |
+| P637 | Ask right after a restart, with most boxes off. It says "answers with the texts that it has" while it waits 58 s, and later blames the network. Once the banner stayed 60 s after all had returned |
+| P638 | Small ones. A backtick in a label breaks the quorum warning; a 401 shows raw backticks; an open page never lists the first template; "1 boxes"; running boxes read "off" for seconds after `rollout resume` |
