@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 from conftest import BINARY_DIRECTORY, REPOSITORY
+from test_reproductions import MANIFEST
 
 from bench.harness.lab_mesh import MODEL_PATH
 
@@ -23,7 +24,6 @@ RUST_TESTS = {
     "P53": "known_issue_first_delta_leaves_a_box_that_begins_to_lose_90_percent_in_a_large_mesh",
 }
 CASES = {
-    "H21": "engine/memory_of_a_small_machine.py",
     "H264": "simulator/power_cut_after_first_joins.hwmp.case.jsonl",
     "H44": "simulator/staggered_power_cut.py",
     "S28": "simulator/slow_lossy_join.case.jsonl",
@@ -35,6 +35,7 @@ CASES = {
     "P43": "simulator/slow_relay.case.jsonl",
 }
 FIXED_CASES = {
+    "H21": "engine/memory_of_a_small_machine.py",
     "W50": "records/running_group_outdated_text.py",
 }
 
@@ -73,7 +74,10 @@ def test_fixed_issue(bug_id: str) -> None:
 
 def test_readme_lists_exactly_the_known_issues() -> None:
     section = (REPOSITORY / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
-    assert sorted(re.findall(r"^\| ([A-Z]\d+) ", section, re.MULTILINE)) == sorted(CASES | RUST_TESTS)
+    id_cells = re.findall(r"^\| ([A-Z]\d[^|]*)", section, re.MULTILINE)
+    expected_ids = {*CASES, *RUST_TESTS, *MANIFEST["open"].values()}
+    assert sorted(re.findall(r"[A-Z]\d+", " ".join(id_cells))) == sorted(expected_ids)
+    assert all(any(REPOSITORY.glob(f"journal/bugs/{bug_id}-*.md")) for bug_id in expected_ids)
     assert all((CASE_DIRECTORY / name).is_file() for name in CASES.values())
     source = "".join(path.read_text() for path in REPOSITORY.glob("crates/**/*.rs"))
     for name in RUST_TESTS.values():
