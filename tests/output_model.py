@@ -145,6 +145,8 @@ def convert_scalar(node: Node, is_format: bool) -> Any:
         raise InvalidOutput
     value = json.loads(node.text.lstrip("+").replace("True", "true"))
     if isinstance(value, str):
+        if not is_format and re.match(r"(yes|no)[,.] ", value.lower()):
+            return value
         result = convert_string(node.schema, types, constants, value)
         if has_only_constants and result not in node.schema["enum"] and value.lower() not in ("", "none"):
             return Choice(lambda value: value in node.substitutes)

@@ -153,12 +153,13 @@ def is_valid(schema: Any, value: Any) -> bool:
     return jsonschema.Draft202012Validator(schema, format_checker=checker).is_valid(value)
 
 
-def is_conversion(reference: Any, actual: Any) -> bool:
+def is_conversion(reference: Any, actual: Any, is_format: bool) -> bool:
     """Whether the manual's table lets the scalar `reference` arrive as `actual`."""
     text = (reference if isinstance(reference, str) else json.dumps(reference)).lower()
     match actual:
         case bool():
-            return bool(re.fullmatch(r"true|1|yes([,.!].*)?" if actual else r"false|0|no([,.!].*)?", text))
+            suffix = "([,.!].*)?" if is_format else "[,.!]?"
+            return bool(re.fullmatch(f"true|1|yes{suffix}" if actual else f"false|0|no{suffix}", text))
         case int() | float():
             return (
                 isinstance(reference, str)
@@ -190,7 +191,7 @@ def compare_values(schema: Any, reference: Any, actual: Any, is_format: bool) ->
     elif reference is ... or actual is ...:
         return "substituted"
     elif reference != actual or isinstance(reference, bool) != isinstance(actual, bool):
-        if is_conversion(reference, actual):
+        if is_conversion(reference, actual, is_format):
             return "conversion"
         is_opening = all(isinstance(value, str | list | dict) for value in (reference, actual))
         is_constant = isinstance(actual, str) and "enum" in schema and reference not in [None, False, *schema["enum"]]

@@ -34,7 +34,7 @@ fn formats_and_calls_have_the_same_conversions() {
     let describe = |text: &str| json!({"type": "number", "description": text});
     let mut process = SchemaProcess::default();
     for (field, written, expected) in [
-        (&boolean, r#""No, it is not safe.""#, "false"),
+        (&boolean, r#""No.""#, "false"),
         (&boolean, r#""YES""#, "true"),
         (&boolean, "0", "false"),
         (&boolean, r#""A""#, "true"),
@@ -80,6 +80,15 @@ fn quantity_without_a_unit_takes_that_of_the_model_only_in_a_format() {
     assert_eq!(get_json(schema, &[written]).unwrap(), r#"{"price": 12.50}"#);
     let schema = json!({"properties": {"price": {"type": "number", "description": "In yen"}}});
     assert_eq!(get_json(schema, &[written]).unwrap(), written);
+}
+
+#[test]
+fn sentence_is_a_boolean_only_in_a_format() {
+    let schema = json!({"properties": {"a": {"type": "boolean"}}});
+    let written = r#"{"a": "No, it is not safe."}"#;
+    let arguments = SchemaProcess::default().convert_arguments(&schema.to_string(), written);
+    assert_eq!(arguments.unwrap().unwrap(), written);
+    assert_eq!(get_json(schema, &[written]).unwrap(), r#"{"a": false}"#);
 }
 
 #[test]
