@@ -56,14 +56,20 @@ fn zero_filled_page_within_norms_is_found() {
         bytes: start..start + 4096,
         row_bytes: 4096,
     });
-    // The second range is the file's last page. The third can be padding.
+    // The second range is the file's last page. Padding ends every norm.
     for (zero_bytes, is_damaged) in [
-        (4096..8192, true),
-        (8192..10240, true),
-        (9216..10240, false),
+        ([4096..8192, 0..0], true),
+        ([8192..10240, 0..0], true),
+        ([9216..10240, 0..0], true),
+        ([2048..2560, 0..0], true),
+        ([3072..3584, 0..0], true),
+        ([5120..6144, 9216..10240], false),
+        ([4608..6144, 9216..10240], true),
     ] {
         let (mut content, mut ranges) = ([1; 10240], ZeroRanges::default());
-        content[zero_bytes.clone()].fill(0);
+        for range in zero_bytes.clone() {
+            content[range].fill(0);
+        }
         ranges.scan_bytes(&content);
         let tensor = ranges.find_damaged_tensor(&tensors);
         assert_eq!(tensor.is_some(), is_damaged, "{zero_bytes:?}");
