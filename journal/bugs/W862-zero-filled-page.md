@@ -6,6 +6,6 @@
 
 **Fix.** A range may also end within a norm, or be the file's last page. A vocabulary with 128 tokens of type 0 is refused.
 
-**Limits.** Shorter ranges are still missed, such as one sector of a norm. So are zeros in biases and in `tokenizer.ggml.scores`, where they can be intended.
+**Limits.** Shorter ranges of a matrix are still missed ([W934](W934-zero-filled-sector.md) covers norms). So are zeros in biases and in `tokenizer.ggml.scores`, where they can be intended.
 
 **Tests.** `zero_filled_page_within_norms_is_found`, `zero_filled_token_types_are_refused`.

@@ -11,6 +11,9 @@ const MIN_RANGE_BYTES: u64 = 256;
 /// File systems lose whole pages. Shorter ranges within a matrix can be padding columns.
 const PAGE_BYTES: u64 = 4096;
 
+/// Cards and disks can also lose single sectors.
+const SECTOR_BYTES: u64 = 512;
+
 /// Collects the ranges of zero bytes of a file that is read from its start.
 #[derive(Default)]
 pub struct ZeroRanges {
@@ -40,7 +43,7 @@ impl ZeroRanges {
         tensors.iter().find(|tensor| {
             let Range { start, end } = tensor.bytes;
             let is_matrix = tensor.row_bytes < end - start;
-            if !is_matrix && !tensor.name.ends_with("norm.weight") {
+            if !is_matrix && !is_norm(tensor) {
                 return false;
             }
             let is_within_row = |offset: u64| {
@@ -56,10 +59,31 @@ impl ZeroRanges {
                 let covers_tensor = range.start <= start && end < range.end + UNIT_BYTES as u64;
                 let is_last_page = range.start.is_multiple_of(PAGE_BYTES)
                     && self.offset < range.end + UNIT_BYTES as u64;
+                let is_lost_sector = !is_matrix
+                    && range.end - range.start >= SECTOR_BYTES
+                    && !(range.start > start && self.is_padded(tensors, tensor, range.start));
                 covers_tensor
+                    || is_lost_sector
                     || (range.end - range.start >= PAGE_BYTES || is_last_page)
                         && (is_within_row(range.start) || is_within_row(range.end))
             })
         })
     }
+
+    /// Whether all norms of the size of `norm` are zero from the column of `offset` to their end.
+    fn is_padded(&self, tensors: &[TensorLayout], norm: &TensorLayout, offset: u64) -> bool {
+        let padding_bytes = norm.bytes.end - offset;
+        let mut norms =
+            (tensors.iter()).filter(|other| is_norm(other) && other.row_bytes == norm.row_bytes);
+        norms.all(|other| {
+            let start = other.bytes.end.saturating_sub(padding_bytes);
+            let index = self.ranges.partition_point(|range| range.end <= start);
+            (self.ranges.get(index))
+                .is_some_and(|range| range.start <= start && other.bytes.end <= range.end)
+        })
+    }
+}
+
+fn is_norm(tensor: &TensorLayout) -> bool {
+    tensor.name.ends_with("norm.weight")
 }
