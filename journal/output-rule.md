@@ -62,6 +62,7 @@ So a forced opening can still give `[]`, or a value whose words occur in the pro
 
 A unit is dropped only if the number's key, title or description names that unit and no other, or for `%` if the schema names none and its maximum is 100.
 In a format, a number without description and maximum also keeps the model's unit if its key is `price`, `cost`, `total`, `amount` (`$`, `€`), `temperature` (`°C`, `°F`), `humidity`, `brightness`, `volume` or `battery` (`%`).
+The unit stays if a parent's key, title or description, or a sibling's constant, names a scale or another unit of that quantity. So it does beside an unknown constant of a key such as `unit` or `currency`, and for the keys above if a parent has a description without that unit ([W932](bugs/W932-unit-in-context.md)).
 Dropping every unit would turn `"85%"` into 85 for a probability, and `"$12"` into 12 cents.
 
 ## Profiles

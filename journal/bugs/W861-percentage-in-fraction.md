@@ -8,6 +8,6 @@
 
 **Cost.** With "1 to 100%", `"85%"` gets a 400.
 
-**Limits.** The check reads only English words of the number's own key, title and description. It misses a scale in a camel-case key such as `priceCents`, or in the parent's description.
+**Limits.** The check reads only English words of the number's own key, title and description. [W932](W932-unit-in-context.md) adds camel-case keys and parents.
 
 **Test.** `unit_stays_if_the_description_has_another_scale`.

@@ -217,3 +217,158 @@ fn unit_stays_if_the_description_has_another_scale() {
         assert_eq!(get_json(schema, &[text]).as_deref(), Some(expected));
     }
 }
+
+/// Asserts that a format and a call both give `expected`. The validator refuses an unconverted value.
+#[track_caller]
+fn assert_conversion(schema: &Value, written: &str, expected: &str) {
+    let arguments = SchemaProcess::default().convert_arguments(&schema.to_string(), written);
+    let actual = [arguments.unwrap(), get_json(schema.clone(), &[written])];
+    let expected = [Some(expected); 2];
+    assert_eq!(
+        actual.each_ref().map(Option::as_deref),
+        expected,
+        "{schema}"
+    );
+}
+
+#[test]
+fn case_of_a_symbol_is_never_converted() {
+    for (text, constant, is_converted) in [
+        ("MWh", "mWh", false),
+        ("MWH", "mwh", false),
+        ("M", "m", false),
+        ("Mb", "MB", false),
+        ("Mg", "mg", false),
+        ("MBit", "Mbit", false),
+        ("5 MW", "5_mW", false),
+        ("On", "on", true),
+        ("OFF", "off", true),
+        ("EN", "en", true),
+        ("Youtube", "YouTube", true),
+    ] {
+        let schema = json!({"properties": {"a": {"enum": [constant, "other"]}}});
+        let [written, converted] = [text, constant].map(|text| format!(r#"{{"a": "{text}"}}"#));
+        let expected = if is_converted { &converted } else { &written };
+        assert_conversion(&schema, &written, expected);
+    }
+    let schema = json!({"properties": {"mWh": {}, "name": {}}});
+    assert_eq!(get_json(schema, &[r#"{"MWh": 5}"#]), None);
+}
+
+#[test]
+fn qualified_sentence_is_no_boolean() {
+    let boolean = json!({"type": "boolean"});
+    for text in [
+        "Yes, but not now",
+        "Yes. However, it isn't safe.",
+        "Yes, it isn't.",
+        "No, unless it rains",
+        "No, wait, yes",
+    ] {
+        let written = format!(r#"{{"a": "{text}"}}"#);
+        assert_conversion(&json!({"properties": {"a": boolean}}), &written, &written);
+        assert_eq!(get_json(boolean.clone(), &[text, "true"]), None, "{text}");
+    }
+}
+
+#[test]
+fn quantity_keeps_a_unit_that_a_sibling_or_a_parent_contradicts() {
+    for (key, sibling, description, text, is_converted) in [
+        (
+            "temperature",
+            json!({"const": "celsius"}),
+            None,
+            "72°F",
+            false,
+        ),
+        (
+            "temperature",
+            json!({"const": "celsius"}),
+            None,
+            "72°C",
+            true,
+        ),
+        (
+            "temperature",
+            json!({"enum": ["celsius", "fahrenheit"]}),
+            None,
+            "72°F",
+            false,
+        ),
+        (
+            "temperature",
+            json!({"$ref": "#/$defs/kelvin"}),
+            None,
+            "72°F",
+            false,
+        ),
+        ("humidity", json!({"const": "celsius"}), None, "72%", true),
+        ("temperature", json!({}), Some("In Celsius"), "72°F", false),
+        ("price", json!({}), Some("Prices are in yen"), "$72", false),
+        ("price", json!({"type": "string"}), None, "$72", true),
+    ] {
+        let mut schema = json!({
+            "properties": {key: {"type": "number"}, "unit": sibling},
+            "$defs": {"kelvin": {"const": "kelvin"}},
+        });
+        if let Some(description) = description {
+            schema["description"] = description.into();
+        }
+        let written = format!(r#"{{"{key}": "{text}"}}"#);
+        let expected = if is_converted {
+            &format!(r#"{{"{key}": 72}}"#)
+        } else {
+            &written
+        };
+        assert_eq!(get_json(schema, &[&written]).as_ref(), Some(expected));
+    }
+}
+
+#[test]
+fn scale_in_a_camel_case_key_or_a_parent_keeps_the_unit() {
+    let dollars = json!({"type": "number", "description": "USD"});
+    let object = json!({"properties": {"a": dollars}});
+    for (schema, written) in [
+        (
+            json!({"properties": {"priceCents": dollars}}),
+            r#"{"priceCents": "$12"}"#,
+        ),
+        (
+            json!({"properties": {"a": dollars}, "description": "In cents"}),
+            r#"{"a": "$12"}"#,
+        ),
+        (
+            json!({"properties": {"inMillions": object}}),
+            r#"{"inMillions": {"a": "$12"}}"#,
+        ),
+        (
+            json!({"properties": {"cents": {"items": dollars}}}),
+            r#"{"cents": ["$12"]}"#,
+        ),
+    ] {
+        assert_conversion(&schema, written, written);
+    }
+    let schema = json!({"properties": {"a": dollars}, "description": "A payment"});
+    assert_conversion(&schema, r#"{"a": "$12"}"#, r#"{"a": 12}"#);
+}
+
+#[test]
+fn forced_opening_may_number_its_steps() {
+    for (key, items, is_accepted) in [
+        (
+            "steps",
+            r#"[{"n": 1, "text": "boil"}, {"n": 2, "text": "stir"}]"#,
+            true,
+        ),
+        ("steps", r#"[{"n": 2, "text": "boil"}]"#, false),
+        ("steps", r#"[{"minutes": 1, "text": "boil"}]"#, false),
+        ("steps", r#"[{"n": 1, "text": "bake"}]"#, false),
+        ("steps", r#"[{"n": 1}]"#, false),
+        ("items", r#"[{"n": 1, "text": "boil"}]"#, false),
+    ] {
+        let scripts = [r#""boil, stir""#, items].map(|json| format!(r#"{{"{key}": {json}}}"#));
+        let schema = json!({"properties": {key: {"type": "array"}}});
+        let actual = get_json(schema, &[&scripts[0], &scripts[1]]);
+        assert_eq!(actual, is_accepted.then(|| scripts[1].clone()));
+    }
+}

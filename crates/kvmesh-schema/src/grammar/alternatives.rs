@@ -4,9 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::conversions::Units;
 use super::scalars::Constants;
 use super::schemas::{Node, NodeId, Schemas, Types};
+use super::units::Units;
 
 /// Bounds the steps of one expansion, and the constraints of a value and its containers together.
 /// A value past either limit is only validated. A request's schemas have at most 4,096 values.
@@ -100,7 +100,7 @@ impl Intersection {
         })
     }
 
-    fn list_all_nodes<'a>(&self, schemas: &'a Schemas) -> impl Iterator<Item = &'a Node> {
+    pub fn list_all_nodes<'a>(&self, schemas: &'a Schemas) -> impl Iterator<Item = &'a Node> {
         let ids = self.nodes.iter().chain(&self.conditional_nodes);
         ids.map(|&id| &schemas[id])
     }

@@ -7,9 +7,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::alternatives::{Alternative, Alternatives, Intersection, MAX_EXPANDED_SIZE, merge_sets};
-use super::conversions::{Target, Units};
+use super::conversions::Target;
 use super::scalars::Constants;
 use super::schemas::{Node, NodeId, Schemas, Types};
+use super::units::{Units, is_unit_key};
 
 /// A value's alternatives, and the indices of those that fit its text so far.
 #[derive(Clone)]
@@ -80,7 +81,7 @@ impl Matches {
             .any(|item| item.types.contains(Types::STRING) && item.strings.is_none())
     }
 
-    pub fn create_target<'a>(&'a self, key: &'a str) -> Target<'a> {
+    pub fn create_target<'a>(&'a self, key: &'a str, allows_sentence: bool) -> Target<'a> {
         let units = self.iter().map(|item| item.units);
         Target {
             types: self.get_types(),
@@ -88,6 +89,7 @@ impl Matches {
             constants: self.get_constants(),
             units: units.chain([Units::from_text(key)]).collect(),
             key,
+            allows_sentence,
         }
     }
 }
@@ -191,4 +193,27 @@ impl Container {
             .retain_indices(|index, _| indices.contains(&index));
         self.member_count += 1;
     }
+}
+
+/// Returns the units that the keys and schemas of `containers`, and the constants of their
+/// properties, name.
+pub fn collect_context_units(containers: &[Container], schemas: &Schemas) -> Units {
+    let keys = containers.iter().filter_map(|item| item.keys.last());
+    let mut units = Units::from_iter(keys.map(|key| Units::from_text(key)));
+    let nodes = (containers.iter().flat_map(|item| item.matches.iter()))
+        .flat_map(|item| item.intersection.list_all_nodes(schemas));
+    let (mut unit_ids, mut other_ids) = (BTreeSet::new(), BTreeSet::new());
+    for node in nodes {
+        units |= node.units;
+        for (key, &id) in &node.properties {
+            units |= match is_unit_key(key) {
+                true => {
+                    schemas.collect_constant_units(id, &mut unit_ids)
+                        | (schemas[id].units - Units::DESCRIBED)
+                }
+                false => schemas.collect_constant_units(id, &mut other_ids) - Units::SCALED,
+            };
+        }
+    }
+    units
 }

@@ -1,101 +1,21 @@
 //! The table of conversions. Each applies only to a complete scalar that its schema does not allow.
 
-use bitflags::bitflags;
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::scalars::{Constants, NumberPart};
 use super::schemas::Types;
+use super::units::{Units, has_any_word};
 
 /// In lower case. They stand for `null` in a string.
 pub const NULL_TEXTS: [&str; 4] = ["", "n/a", "none", "null"];
 
-bitflags! {
-    /// The units that a schema or a key names for a number.
-    #[derive(Clone, Copy, Default, PartialEq)]
-    pub struct Units: u8 {
-        const PERCENT = 1;
-        const DOLLAR = 1 << 1;
-        const EURO = 1 << 2;
-        const CELSIUS = 1 << 3;
-        const FAHRENHEIT = 1 << 4;
-        /// A multiple or a part of another unit.
-        const SCALED = 1 << 5;
-        /// The schema has a description or a maximum, which may imply any unit.
-        const DESCRIBED = 1 << 6;
-        /// Any of the other units is right.
-        const UNSPECIFIED = 1 << 7;
-    }
-}
-
-/// Each unit with its symbol and its names, in lower case.
-const UNITS: [(Units, &str, &str); 5] = [
-    (Units::PERCENT, "%", "percent percentage pct"),
-    (Units::DOLLAR, "$", "dollar dollars usd"),
-    (Units::EURO, "€", "euro euros eur"),
-    (Units::CELSIUS, "°c", "celsius"),
-    (Units::FAHRENHEIT, "°f", "fahrenheit"),
-];
-const SCALE_NAMES: &str = "cent cents fraction ratio tenths hundredths thousand thousands \
-    million millions billion billions smallest minor";
-
-impl Units {
-    pub fn from_text(text: &str) -> Self {
-        let text = text.to_lowercase();
-        let has_name = |names: &str| {
-            let mut words = text.split(|character: char| !character.is_alphabetic());
-            words.any(|word| names.split(' ').any(|name| name == word))
-        };
-        let named_units = UNITS
-            .into_iter()
-            .filter(|(_, symbol, names)| text.contains(symbol) || has_name(names));
-        let mut units: Self = named_units.map(|(unit, ..)| unit).collect();
-        // As in "0.15 for 15%", or "255 is 100%".
-        let mut numbers = text.split(|character: char| !character.is_ascii_digit());
-        let has_other_range =
-            has_name("decimal") || numbers.any(|digits| !["", "0", "100"].contains(&digits));
-        let is_scaled = has_name(SCALE_NAMES) || units.contains(Self::PERCENT) && has_other_range;
-        units.set(Self::SCALED, is_scaled);
-        units
-    }
-
-    /// Without a named unit, a range that ends at 100 is one of percentages.
-    pub fn from_schema(schema: &Value) -> Self {
-        let texts = ["title", "description"].map(|keyword| schema[keyword].as_str());
-        let units = Self::from_iter(texts.into_iter().flatten().map(Self::from_text));
-        match (schema.get("description"), schema.get("maximum")) {
-            _ if !units.is_empty() => units,
-            (_, Some(maximum)) if *maximum == 100.0 => Self::PERCENT,
-            (None, None) => units,
-            _ => Self::DESCRIBED,
-        }
-    }
-
-    /// For a number of which the schema has only its `key`, so that it has the unit of its source.
-    pub fn from_quantity(key: &str) -> Self {
-        match key {
-            "price" | "cost" | "total" | "amount" => Self::UNSPECIFIED | Self::DOLLAR | Self::EURO,
-            "temperature" => Self::UNSPECIFIED | Self::CELSIUS | Self::FAHRENHEIT,
-            "humidity" | "brightness" | "volume" | "battery" => Self::PERCENT,
-            _ => Self::empty(),
-        }
-    }
-
-    /// Removes the symbol or the name of a unit, unless the schema also names another one.
-    fn strip_symbol(self, text: &str) -> Option<String> {
-        let is_expected =
-            |unit| self - Self::DESCRIBED == unit || self.contains(Self::UNSPECIFIED | unit);
-        let text = text.to_lowercase();
-        let number = (UNITS.into_iter().filter(|(unit, ..)| is_expected(*unit))).find_map(
-            |(_, symbol, names)| {
-                let mut suffixes = names.split(' ').chain([symbol]);
-                (text.strip_prefix(symbol)).or(suffixes.find_map(|name| text.strip_suffix(name)))
-            },
-        )?;
-        // "€1.250" is 1250 in much of Europe.
-        let is_ambiguous = (number.trim().split_once('.')).is_some_and(|(_, part)| part.len() == 3);
-        (!is_ambiguous).then(|| number.trim().to_owned())
-    }
-}
+/// In lower case. After "Yes" or "No", each restricts or retracts that answer.
+const QUALIFIERS: &str = "but however although though yet unless except if when once until only \
+    provided depending depends maybe perhaps probably possibly sometimes later wait actually yes";
+/// They contradict a "Yes". "t" is the end of "isn't".
+const NEGATIONS: &str = "no not never cannot t";
+/// Words of two letters that are no symbols.
+const SHORT_WORDS: &str = "on no up ok in to of go";
 
 /// What a schema allows for one value.
 pub struct Target<'a> {
@@ -105,6 +25,8 @@ pub struct Target<'a> {
     pub units: Units,
     /// Empty for a root or an item.
     pub key: &'a str,
+    /// Whether an explanation may follow "Yes" or "No". In a call, it may be a condition.
+    pub allows_sentence: bool,
 }
 
 /// One JSON scalar.
@@ -147,9 +69,8 @@ impl Target<'_> {
             return None;
         }
         if let Some(constant) = self.constants.and_then(|set| set.find_match(text)) {
-            // The case of a short constant can matter, as in "mW".
-            let is_symbol = constant.len() < 3 && constant.contains(char::is_uppercase);
-            return (**constant != *text && !is_symbol).then(|| Scalar::from_string(constant));
+            return (**constant != *text && !changes_symbol(text, constant))
+                .then(|| Scalar::from_string(constant));
         }
         let number = self.units.strip_symbol(text);
         Scalar::from_number(number.as_deref().unwrap_or(text))
@@ -199,13 +120,19 @@ impl Target<'_> {
 
     fn convert_to_boolean(&self, text: &str) -> Option<Scalar> {
         let text = text.to_lowercase();
+        let is_explanation = |answer: &str, rest: &str| {
+            let is_qualified = has_any_word(rest, QUALIFIERS)
+                || rest.contains('?')
+                || matches!(answer, "yes" | "true") && has_any_word(rest, NEGATIONS);
+            self.allows_sentence && rest.starts_with(' ') && !is_qualified
+        };
         let sentence_start = (text.split_once([',', '.', '!']))
-            .filter(|(_, rest)| rest.is_empty() || rest.starts_with(' '));
+            .filter(|(answer, rest)| rest.is_empty() || is_explanation(answer, rest));
         let literal = match (&*text, sentence_start) {
-            ("true" | "yes" | "1", _) | (_, Some(("yes", _) | ("true", ""))) => "true",
+            ("true" | "yes" | "1", _) | (_, Some(("yes" | "true", _))) => "true",
             // "No. 5" is a number.
             (_, Some(("no", rest))) if rest.trim().parse::<u64>().is_ok() => return None,
-            ("false" | "no" | "0", _) | (_, Some(("no", _) | ("false", ""))) => "false",
+            ("false" | "no" | "0", _) | (_, Some(("no" | "false", _))) => "false",
             // As in `"online": "not online"`.
             _ if self.is_key(&text) => "true",
             _ if (text.strip_prefix("not ")).is_some_and(|text| self.is_key(text)) => "false",
@@ -213,4 +140,28 @@ impl Target<'_> {
         };
         Scalar::from_literal(literal).filter(|_| self.types.intersects(Types::BOOLEAN))
     }
+}
+
+/// Whether `text` and the `constant` that it matches differ in the case of a possible symbol, such
+/// as "M", "Mb" or "MWh". A word with over four letters is none.
+pub fn changes_symbol(text: &str, constant: &str) -> bool {
+    let is_separator = |character: char| !character.is_alphabetic();
+    let has_one_case = |word: &str| word == word.to_lowercase() || word == word.to_uppercase();
+    let is_symbol = |word: &str| {
+        let letters = word.to_lowercase();
+        match word.chars().count() {
+            1 => true,
+            2 if has_any_word(&letters, SHORT_WORDS) => false,
+            // Milli or mega, and bit or byte.
+            2 => !has_one_case(word) || letters.contains(['m', 'b']),
+            3 | 4 => {
+                let is_capitalized = !word.chars().skip(1).any(char::is_uppercase);
+                let has_vowel = letters.contains(['a', 'e', 'i', 'o', 'u', 'y']);
+                !(has_one_case(word) || is_capitalized) || letters.starts_with('m') && !has_vowel
+            }
+            _ => false,
+        }
+    };
+    let mut pairs = text.split(is_separator).zip(constant.split(is_separator));
+    pairs.any(|(left, right)| left != right && (is_symbol(left) || is_symbol(right)))
 }

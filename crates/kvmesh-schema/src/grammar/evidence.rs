@@ -1,5 +1,9 @@
 //! Tells a value that the model has taken from its prompt from an invented one.
 
+use heck::ToSnakeCase;
+
+use super::units::has_any_word;
+
 const NUMERALS: [&str; 13] = [
     "zero", "one", "two", "three", "four", "five", "six", "seven", "eight", "nine", "ten",
     "eleven", "twelve",
@@ -19,6 +23,12 @@ pub fn has_words(prompt: &str, value: &str) -> bool {
     };
     list_runs(&value, char::is_alphabetic).all(|word| prompt.contains(word))
         && list_runs(&value, char::is_numeric).all(has_number)
+}
+
+/// Whether `key` numbers the items of `array_key`. In other arrays, "n" can be a quantity.
+pub fn is_step_number_key(array_key: &str, key: &str) -> bool {
+    has_any_word(&array_key.to_snake_case(), "steps instructions")
+        && ["n", "number", "step", "step_number", "order"].contains(&&*key.to_snake_case())
 }
 
 /// Returns the longest substrings whose characters all satisfy `is_member`.

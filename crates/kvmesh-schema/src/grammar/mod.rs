@@ -14,6 +14,7 @@ mod evidence;
 mod json;
 mod scalars;
 mod schemas;
+mod units;
 mod writer;
 
 use std::collections::BTreeMap;

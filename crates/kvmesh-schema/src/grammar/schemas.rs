@@ -10,7 +10,7 @@ use bitflags::bitflags;
 use percent_encoding::percent_decode_str;
 use serde_json::{Value, json};
 
-use super::conversions::Units;
+use super::units::Units;
 
 pub type NodeId = usize;
 
@@ -93,6 +93,8 @@ pub struct Node {
     /// Subschemas that may also describe the value. They only add keys.
     pub conditional_nodes: Vec<NodeId>,
     pub units: Units,
+    /// Those that `strings` name.
+    pub constant_units: Units,
 }
 
 impl Node {
@@ -180,6 +182,18 @@ impl Schemas {
         root_id
     }
 
+    /// Returns the units in the constants of the subschema `id`, except for `visited_ids`.
+    pub fn collect_constant_units(&self, id: NodeId, visited_ids: &mut BTreeSet<NodeId>) -> Units {
+        let (mut units, mut pending_ids) = (Units::empty(), vec![id]);
+        while let Some(id) = pending_ids.pop() {
+            if visited_ids.insert(id) {
+                units |= self[id].constant_units;
+                pending_ids.extend(self[id].all_of.iter().chain(&self[id].any_of));
+            }
+        }
+        units
+    }
+
     fn add_node(&mut self, node: Node) -> NodeId {
         self.0.push(node);
         self.0.len() - 1
@@ -205,6 +219,7 @@ impl Schemas {
                     scalars.excluded_types -= Types::from_value(scalar);
                     let strings = scalars.strings.get_or_insert_default();
                     strings.extend(scalar.as_str().map(Arc::from));
+                    (scalars.constant_units).extend(scalar.as_str().map(Units::from_constant));
                     continue;
                 }
             };

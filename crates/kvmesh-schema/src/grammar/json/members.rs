@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::{JsonParser, Position, Subject};
 use crate::grammar::choice::{Choice, Refusal, SYNTAX_ERROR};
 use crate::grammar::containers::{Container, Matches};
-use crate::grammar::conversions::Scalar;
+use crate::grammar::conversions::{Scalar, changes_symbol};
 use crate::grammar::scalars::OpenString;
 
 /// serde_json parses no deeper value.
@@ -108,6 +108,11 @@ impl JsonParser {
         }
         let text = string.get_text();
         let declared_key = (string.constants.as_ref()).and_then(|keys| keys.find_match(&text));
+        // Only a required key is a choice.
+        let declared_key = declared_key.filter(|key| {
+            let container = self.get_container();
+            !changes_symbol(&text, key) || container.list_missing_keys().as_slice().contains(key)
+        });
         if let Some(key) = declared_key.filter(|key| ***key != *text) {
             self.writer.replace_scalar(&Scalar::from_string(key).json);
         }

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use super::{ForcedValue, JsonParser, Position, Subject};
 use crate::grammar::choice::{Choice, Refusal, SYNTAX_ERROR};
-use crate::grammar::containers::Matches;
-use crate::grammar::conversions::{NULL_TEXTS, Scalar, Target, Units};
+use crate::grammar::containers::{Matches, collect_context_units};
+use crate::grammar::conversions::{NULL_TEXTS, Scalar, Target};
+use crate::grammar::evidence::is_step_number_key;
 use crate::grammar::scalars::{NumberPart, OpenString, is_whitespace};
 use crate::grammar::schemas::Types;
+use crate::grammar::units::Units;
 
 const TYPE_ERROR: Refusal = Refusal::Error("the rule \"type\"");
 /// The types to which a string can be converted, and which no mask may exclude or select.
@@ -138,7 +140,7 @@ impl JsonParser {
             self.position = Position::String(string);
             return Ok(());
         }
-        self.finish_string(string.get_text().into(), string.matches_constant(true))
+        self.finish_string(&string)
     }
 
     /// Whether a string of a format that is no constant may still have a conversion.
@@ -160,15 +162,26 @@ impl JsonParser {
             && (string.constants.as_ref()).is_some_and(|constants| string.can_choose(constants))
     }
 
-    fn finish_string(&mut self, mut text: String, is_constant: bool) -> Result<(), Refusal> {
+    fn finish_string(&mut self, string: &OpenString) -> Result<(), Refusal> {
+        let (mut text, is_constant) = (
+            string.get_text().into_owned(),
+            string.matches_constant(true),
+        );
         let constants = self.matches.get_constants().filter(|_| is_constant);
         let is_only_constant = constants.is_some_and(|set| set.as_slice().len() == 1);
         let constant = constants.and_then(|set| set.find_match(&text));
         let scalar = match constant {
-            Some(constant) if self.subject != Subject::Arguments => {
+            Some(constant) if self.subject == Subject::Call || string.is_forced => {
                 (**constant != text).then(|| Scalar::from_string(constant))
             }
-            _ => self.create_target().convert_string(&text),
+            _ => {
+                let mut target = self.create_target();
+                if target.units.strip_symbol(&text).is_some() {
+                    let context = collect_context_units(&self.containers, &self.schemas);
+                    target.units = target.units.remove_conflicts(context);
+                }
+                target.convert_string(&text)
+            }
         };
         if let Some(constant) = constant {
             text = constant.to_string();
@@ -199,9 +212,14 @@ impl JsonParser {
     pub(super) fn push_word_byte(&mut self, byte: u8) -> Result<bool, Refusal> {
         let is_root = self.containers.is_empty();
         let is_delimiter = is_whitespace(byte) || !is_root && b",]}".contains(&byte);
+        // The rest of the line decides whether "Yes," is an answer.
+        let is_in_sentence = is_root
+            && byte == b' '
+            && self.matches.get_types().intersects(Types::BOOLEAN)
+            && self.word.iter().any(|byte| b",.!".contains(byte));
         let continues_word = match &mut self.position {
             Position::Number(part) => part.advance(byte).map(|next| *part = next).is_some(),
-            _ => !is_delimiter,
+            _ => !is_delimiter || is_in_sentence,
         };
         let was_literal = self.is_root_literal();
         if continues_word {
@@ -250,7 +268,7 @@ impl JsonParser {
     }
 
     pub(super) fn finish_word(&mut self) -> Result<(), Refusal> {
-        let word = String::from_utf8_lossy(&self.word).into_owned();
+        let word = String::from_utf8_lossy(self.word.trim_ascii_end()).into_owned();
         if matches!(self.position, Position::Number(part) if !part.is_complete()) {
             return Err(SYNTAX_ERROR);
         }
@@ -266,7 +284,9 @@ impl JsonParser {
         {
             self.writer.omit_member(self.containers.len());
         }
-        self.add_evidence(scalar.types, &word);
+        if !self.is_step_number(&word) {
+            self.add_evidence(scalar.types, &word);
+        }
         if let Some(value) = &mut self.forced_value {
             value.has_evidence |=
                 scalar.types == Types::NULL && value.depth == self.containers.len();
@@ -274,10 +294,6 @@ impl JsonParser {
         self.matches
             .retain(|item| item.types.contains(scalar.types));
         self.finish_value(scalar.types.intersects(Types::NUMBER | Types::STRING))?;
-        // The rest of a sentence that starts with "No," is its explanation.
-        if self.containers.is_empty() && word.ends_with([',', '.', '!']) {
-            self.position = Position::End;
-        }
         Ok(())
     }
 
@@ -290,12 +306,27 @@ impl JsonParser {
     fn create_target(&self) -> Target<'_> {
         let key = self.containers.last().and_then(|last| last.keys.last());
         let key = key.map_or("", |key| key);
-        let mut target = self.matches.create_target(key);
+        let mut target = self
+            .matches
+            .create_target(key, self.subject == Subject::Format);
         // A tool's own description may name another unit.
         if self.subject == Subject::Format && target.units.is_empty() {
             target.units = Units::from_quantity(key);
         }
         target
+    }
+
+    /// Whether `word` only repeats the position of its object in a list of steps.
+    fn is_step_number(&self, word: &str) -> bool {
+        let [.., parent, array, step] = &self.containers[..] else {
+            return false;
+        };
+        let (Some(array_key), [key]) = (parent.keys.last(), &step.keys[..]) else {
+            return false;
+        };
+        !array.is_object
+            && word.parse() == Ok(array.member_count + 1)
+            && is_step_number_key(array_key, key)
     }
 
     /// Within a forced value, requires the prompt to have the string or number `text`.
