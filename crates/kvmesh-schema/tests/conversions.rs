@@ -95,12 +95,15 @@ fn sentence_is_a_boolean_only_in_a_format() {
 fn scalar_root_is_never_forced() {
     let schema = json!({"type": "boolean"});
     for (scripts, expected) in [
-        (["No, it is not safe.", "true"], Some("false")),
-        (["No", "No\n"], Some("false")),
-        (["No idea", "true"], None),
-        (["It is not.", "true"], None),
+        (
+            &["No, it is not safe.", "true", "No, it is not safe.\n"][..],
+            Some("false"),
+        ),
+        (&["No", "No\n"], Some("false")),
+        (&["No idea", "true"], None),
+        (&["It is not.", "true"], None),
     ] {
-        assert_eq!(get_json(schema.clone(), &scripts).as_deref(), expected);
+        assert_eq!(get_json(schema.clone(), scripts).as_deref(), expected);
     }
 }
 
