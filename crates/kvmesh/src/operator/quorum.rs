@@ -2,7 +2,7 @@
 
 use clap::{Args, Subcommand};
 use futures::executor::block_on;
-use kvmesh_log::quorum::{compute_read_size, compute_write_size};
+use kvmesh_log::quorum::{MIN_COPY_COUNT, compute_read_size, compute_write_size};
 use kvmesh_net::operator::probe_quorum;
 use serde_json::json;
 
@@ -140,6 +140,20 @@ fn print_quorum(client: &Client, output: Output) -> anyhow::Result<()> {
         _ => texts.push(
             "All these sets count until `kvmesh quorum update` or any change replaces them.".into(),
         ),
+    }
+    let set_members = tracker.active_sets().collect_members();
+    let has_excluded_box = boxes.iter().any(|member| {
+        !set_members.contains(&member.id)
+            && !snapshot
+                .members_view
+                .is_invitation_closed(&member.invitation)
+    });
+    if has_excluded_box && (1..MIN_COPY_COUNT).contains(&set_members.len()) {
+        texts.push(
+            "This quorum tolerates no failure, and a box with an open invitation may be unable to fill it. \
+             Close that invitation with `kvmesh invite --close`."
+                .into(),
+        );
     }
     output.print_result(json!({"sets": results}), &texts.join("\n\n"))
 }

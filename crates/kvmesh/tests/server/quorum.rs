@@ -186,3 +186,17 @@ fn computer_without_history_is_shown_the_quorum_once() {
         );
     }
 }
+
+#[test]
+fn set_of_two_advises_the_closure_that_would_fill_it() {
+    let boxes = start_boxes(2);
+    boxes[0].publish_text("old", &[&boxes[0].write_operator_key()]);
+    let has_advice = || {
+        let (stdout, _) = boxes[0].run_text_command(&["quorum", "show"]);
+        stdout.contains("`kvmesh invite --close`")
+    };
+    assert!(!has_advice());
+    let _spare_box = TestBox::start_member("9A", Some(&boxes[0]));
+    boxes[0].wait_for_members(3);
+    assert!(has_advice());
+}

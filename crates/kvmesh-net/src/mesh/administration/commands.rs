@@ -135,9 +135,9 @@ impl Mesh {
             false => format!(", not counting {excluded}, which this command removes"),
         };
         let remedy = if error.permits_handover() {
-            "update"
+            "`kvmesh quorum update`, after `kvmesh invite --close` if the box that should replace them has an open invitation"
         } else {
-            "recover"
+            "`kvmesh quorum recover`"
         };
         match silent {
             _ if error.required_count == MIN_COPY_COUNT
@@ -154,7 +154,7 @@ impl Mesh {
             ),
             boxes => format!(
                 "{error}{exclusion}; these are silent or have yet to catch up: {boxes}. Repeat the command once they are running. \
-                 If they are gone for good, the operator must run `kvmesh quorum {remedy}`"
+                 If they are gone for good, the operator must run {remedy}"
             ),
         }
     }
