@@ -1,12 +1,13 @@
-# W872: A box that returns with a former quorum inserts a replaced text as current
+# W872: A box that returned with a former quorum inserted a replaced text as current
 
-**Open.** An independent test found it, and `tests/reproductions/quorum/former_set_read_by_non_member.py` shows it. Line numbers are those of the tested commit.
+**Found** by an independent test, `quorum/former_set_read_by_non_member`, for up to 1.3 s after the start.
 
-- **Kind:** wrong answer (transient). It is what remains of W404, and journal/quorum-evidence.md names it.
-- **Promise:** LG13 and LG19. All links work, so LG12's exception does not apply.
-- **Steps:** The five members and a sixth box are off. The operator runs `quorum recover` through three other boxes, and confirms an edit. The six start together, and the sixth gets requests.
-- **Expected:** the new text, or `is_template_current: false`.
-- **Got:** 1 to 8 answers with the replaced text as current, until 0.3 to 1.3 s after the start.
-- **Repeated:** 3 of 3 runs, and 1 of 1 with 0.8.0. In the control the five members get the requests, and no answer has the old text.
-- **Cause:** only a member's own read asks boxes outside the set (crates/kvmesh-net/src/log/quorum/driver.rs:251), and a member responds to others before that read.
-- **Remedy:** let a started member ask its two other boxes before it first counts for another box's read. That adds requests on at most 15 boxes, and one round trip.
+**Cause.** Only a member's own read asked boxes outside the set ([W404](W404-former-quorum-returns.md)), and a member responded to others before that read.
+
+**Fix.** The first request from outside the set makes a member that is not current merge with its two witnesses, for at most 1 s. Meanwhile its responses carry a flag, and a reader outside the set repeats the request instead of counting them. 0.8.0 ignores the flag.
+Delaying the responses instead would make a former and a new member wait for each other, if each is the other's witness.
+The first version repeated after the usual 500 ms, and failed two tests that allow 500 ms, with 509 and 666 ms. The delay now starts at 50 ms.
+
+**Cost.** Two requests per start on at most 15 boxes. A read that needs such a member takes another round trip and 50 ms, or up to 1.5 s if a witness is silent. Power cuts of 600 boxes were not measured again.
+
+**Tests.** `box_that_returns_with_the_former_members_learns_of_the_recovery_in_its_first_read` and `former_and_new_members_that_start_together_do_not_wait_for_each_other` fail without the fix. `started_members_count_although_their_witnesses_are_silent` bounds the wait.

@@ -118,6 +118,8 @@ pub struct PeerState {
     pub is_save_failing: bool,
     /// Unlike a blank card, such a box may yet find a confirmed entry on its flash.
     pub has_unread_segment: bool,
+    /// Such a member has yet to ask other boxes whether a recovery has replaced its set.
+    pub is_asking_witnesses: bool,
     /// How long the peer has been current, if it is.
     pub current_duration: Option<Duration>,
 }
@@ -128,12 +130,14 @@ type EncodedPeerState = (u8, Option<Duration>);
 const VOTER_FLAG: u8 = 1;
 const SAVE_FAILING_FLAG: u8 = 2;
 const UNREAD_SEGMENT_FLAG: u8 = 4;
+const ASKING_WITNESSES_FLAG: u8 = 8;
 
 impl From<PeerState> for EncodedPeerState {
     fn from(state: PeerState) -> Self {
         let flags = u8::from(state.is_voter) * VOTER_FLAG
             + u8::from(state.is_save_failing) * SAVE_FAILING_FLAG
-            + u8::from(state.has_unread_segment) * UNREAD_SEGMENT_FLAG;
+            + u8::from(state.has_unread_segment) * UNREAD_SEGMENT_FLAG
+            + u8::from(state.is_asking_witnesses) * ASKING_WITNESSES_FLAG;
         (flags, state.current_duration)
     }
 }
@@ -144,6 +148,7 @@ impl From<EncodedPeerState> for PeerState {
             is_voter: flags & VOTER_FLAG != 0,
             is_save_failing: flags & SAVE_FAILING_FLAG != 0,
             has_unread_segment: flags & UNREAD_SEGMENT_FLAG != 0,
+            is_asking_witnesses: flags & ASKING_WITNESSES_FLAG != 0,
             current_duration,
         }
     }

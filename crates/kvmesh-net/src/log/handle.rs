@@ -18,7 +18,7 @@ use super::directory::MemberDirectory;
 use super::replica::{Replica, Topology};
 use super::segments::Segments;
 use super::task_state::{
-    EncodingCache, PendingPushes, SharedMerges, StoreQueues, StoredLog, TemplateTexts,
+    EncodingCache, PendingPushes, SharedMerges, StoreQueues, StoredLog, TemplateTexts, WitnessCheck,
 };
 use super::withholding::WithheldTexts;
 use crate::transport::{Service, Transport};
@@ -51,6 +51,7 @@ pub(super) struct Inner {
     pub encodings: tokio::sync::Mutex<EncodingCache>,
     pub pending_pushes: Mutex<PendingPushes>,
     pub merges: SharedMerges,
+    pub witness_check: Mutex<WitnessCheck>,
     pub store_queues: Mutex<StoreQueues>,
     pub template_texts: TemplateTexts,
     pub withheld_texts: Mutex<WithheldTexts>,
@@ -89,6 +90,7 @@ impl Log {
             encodings: Default::default(),
             pending_pushes: Mutex::default(),
             merges: SharedMerges::default(),
+            witness_check: Mutex::default(),
             store_queues: Mutex::default(),
             template_texts: TemplateTexts::default(),
             withheld_texts,
@@ -203,11 +205,13 @@ impl Log {
 
     pub(crate) fn get_peer_state(&self) -> PeerState {
         let current_duration = self.inner.currency.get_current_duration();
+        let is_asking_witnesses = *self.inner.witness_check.lock() == WitnessCheck::Running;
         let replica = self.lock_replica();
         PeerState {
             is_voter: replica.is_voter,
             is_save_failing: replica.is_save_failing,
             has_unread_segment: replica.has_unread_segment,
+            is_asking_witnesses,
             current_duration,
         }
     }

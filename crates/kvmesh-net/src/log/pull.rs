@@ -57,7 +57,8 @@ impl Log {
         let _guard = merges.locks.lock_key(peer).await;
         if let Some(&(number, result)) = merges.results.lock().get(&peer)
             && (number >= earlier_count
-                || (number >= first_number && result.is_some_and(|state| state.is_voter)))
+                || (number >= first_number
+                    && result.is_some_and(|state| state.is_voter && !state.is_asking_witnesses)))
         {
             return result;
         }

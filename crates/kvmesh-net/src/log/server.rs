@@ -54,6 +54,7 @@ impl Log {
                 }
                 Request::List { summary, range } => {
                     self.handle_summary(peer, &summary);
+                    self.start_witness_check(peer);
                     let state = self.get_peer_state();
                     let mut replica = self.lock_replica();
                     let is_different = summary.digest != replica.machine.digest();

@@ -44,6 +44,15 @@ pub(super) struct SharedMerges {
     pub read_pacer: ReadPacer,
 }
 
+/// A member's merges with boxes outside its sets, once per start.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum WitnessCheck {
+    #[default]
+    Idle,
+    Running,
+    Finished,
+}
+
 /// The pushes that await their acknowledgement.
 pub(super) type PendingPushes = BTreeMap<NodeId, PendingPush>;
 

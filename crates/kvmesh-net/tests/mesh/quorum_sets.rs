@@ -12,7 +12,7 @@ use kvmesh_net::operator::{self, ChangeTarget, Request, fetch_snapshot};
 use kvmesh_sim::{DiskFaults, LinkConfig, LinkFault, run_simulation};
 
 use crate::cluster::{Cluster, has_template_text, sleep_seconds};
-use crate::requests::{Response, expect_current_text, request_model};
+use crate::requests::{MAX_READ_WAIT, Response, expect_current_text, request_model};
 
 async fn start_cluster(box_count: usize) -> Cluster {
     let cluster = Cluster::start(LinkConfig::flat(32), box_count).await;
@@ -475,4 +475,47 @@ fn restored_card_in_a_set_of_three_hides_no_confirmed_edit() {
             }
         });
     }
+}
+
+/// Returns a cluster whose members 0 to 4 and box 5 have missed a recovery and the edit "new".
+async fn recover_without_six_boxes() -> Cluster {
+    let mut cluster = start_cluster(5).await;
+    add_boxes(&mut cluster, 4).await;
+    cluster.kill_boxes(&[0, 1, 2, 3, 4, 5]);
+    let mesh = &cluster.meshes[6];
+    cluster.operator.recover_quorum(mesh).await.unwrap();
+    cluster.publish_template(6, "new").await.unwrap();
+    sleep_seconds(600).await;
+    cluster
+}
+
+#[test]
+fn box_that_returns_with_the_former_members_learns_of_the_recovery_in_its_first_read() {
+    run_simulation(async {
+        let mut cluster = recover_without_six_boxes().await;
+        cluster.start_boxes(&[0, 1, 2, 3, 4, 5]).await;
+        expect_current_text(&cluster.meshes[5], "new").await;
+    });
+}
+
+#[test]
+fn former_and_new_members_that_start_together_do_not_wait_for_each_other() {
+    run_simulation(async {
+        let mut cluster = recover_without_six_boxes().await;
+        cluster.start_boxes(&Vec::from_iter(0..9)).await;
+        let wait = expect_current_text(&cluster.meshes[5], "new").await;
+        assert!(wait < MAX_READ_WAIT, "wait is {wait:?}");
+    });
+}
+
+#[test]
+fn started_members_count_although_their_witnesses_are_silent() {
+    run_simulation(async {
+        let mut cluster = start_cluster(5).await;
+        add_boxes(&mut cluster, 4).await;
+        cluster.kill_boxes(&[6, 7, 8]);
+        cluster.start_boxes(&[0, 1, 2, 3, 4, 5]).await;
+        let wait = expect_current_text(&cluster.meshes[5], "old").await;
+        assert!(wait < MAX_READ_WAIT, "wait is {wait:?}");
+    });
 }

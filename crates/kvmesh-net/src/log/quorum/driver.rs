@@ -4,13 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::quorum::{ActiveSets, Goal, Membership, NoQuorum, QuorumTracker};
 use kvmesh_log::sync::PeerState;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::log::Log;
+use crate::log::task_state::WitnessCheck;
 
 /// Unless it is urgent, an operation first asks this many members beyond its quorum.
 const SPARE_MEMBER_COUNT: usize = 2;
@@ -23,6 +25,8 @@ const WITNESS_COUNT: usize = 2;
 /// Covers 600 stopped boxes in 30 s.
 const MAX_RUNNING_COUNT: usize = 128;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// For a member that is asking its witnesses, which usually takes one round trip.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The member list and the revocations change without a notification.
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Added to twice the median response time, it gives the round-trip timeout.
@@ -70,6 +74,8 @@ struct Round<F> {
     running_ids: BTreeSet<NodeId>,
     /// The boxes with a request that has succeeded or failed.
     finished_ids: BTreeSet<NodeId>,
+    /// The members whose last response did not count, because they were asking their witnesses.
+    asking_ids: BTreeSet<NodeId>,
     responses: BTreeMap<NodeId, PeerState>,
     /// Of the peers in `responses`.
     response_times: Vec<Duration>,
@@ -84,6 +90,7 @@ impl<F> Round<F> {
             requests: FuturesUnordered::new(),
             running_ids: BTreeSet::new(),
             finished_ids: BTreeSet::new(),
+            asking_ids: BTreeSet::new(),
             responses: BTreeMap::new(),
             response_times: Vec::new(),
             quorum_time: None,
@@ -102,9 +109,9 @@ impl Log {
         let is_urgent = options.is_urgent;
         let _exemption = is_urgent.then(|| self.transport().create_breaker_exemption());
         let operation = &operation;
-        let run_request = |peer, is_retry| async move {
-            if is_retry {
-                sleep(RETRY_DELAY).await;
+        let run_request = |peer, retry_delay| async move {
+            if let Some(retry_delay) = retry_delay {
+                sleep(retry_delay).await;
             }
             let start_time = Instant::now();
             let state = operation(peer).await;
@@ -172,8 +179,11 @@ impl Log {
                         if round.running_ids.len() < MAX_RUNNING_COUNT
                             && round.running_ids.insert(peer)
                         {
-                            let is_retry = round.finished_ids.contains(&peer);
-                            round.requests.push(run_request(peer, is_retry));
+                            let retry_delay = match round.asking_ids.remove(&peer) {
+                                true => Some((elapsed / 2).clamp(MIN_RETRY_DELAY, RETRY_DELAY)),
+                                false => round.finished_ids.contains(&peer).then_some(RETRY_DELAY),
+                            };
+                            round.requests.push(run_request(peer, retry_delay));
                         }
                     }
                 }
@@ -183,7 +193,13 @@ impl Log {
                 Some((peer, state, response_time)) = round.requests.next() => {
                     round.running_ids.remove(&peer);
                     round.finished_ids.insert(peer);
-                    if let Some(state) = state {
+                    // A member's read asks its own witnesses.
+                    if state.is_some_and(|state| state.is_asking_witnesses)
+                        && options.goal == Goal::Read
+                        && !tracker.active_sets().collect_members().contains(&self.local_id())
+                    {
+                        round.asking_ids.insert(peer);
+                    } else if let Some(state) = state {
                         tracker.record_state(peer, state);
                         round.responses.insert(peer, state);
                         round.response_times.extend((peer != self.local_id()).then_some(response_time));
@@ -254,6 +270,29 @@ impl Log {
             true => self.list_likely_peers(WITNESS_COUNT, &members),
             false => Vec::new(),
         }
+    }
+
+    /// Makes a started member ask its witnesses for `reader`, which asks none. Its responses are
+    /// flagged meanwhile, not delayed, because two members can be each other's witnesses.
+    pub(in crate::log) fn start_witness_check(&self, reader: NodeId) {
+        if *self.inner.witness_check.lock() != WitnessCheck::Idle
+            || self.inner.currency.is_current()
+        {
+            return;
+        }
+        let active = self.get_active_sets();
+        let witnesses = self.select_witnesses(Goal::Read, &active);
+        if witnesses.is_empty() || active.collect_members().contains(&reader) {
+            return;
+        }
+        *self.inner.witness_check.lock() = WitnessCheck::Running;
+        let log = self.clone();
+        self.inner.platform.spawn(async move {
+            let _exemption = log.transport().create_breaker_exemption();
+            let merges = join_all(witnesses.into_iter().map(|id| log.merge_with(id)));
+            _ = timeout(MAX_GRACE_PERIOD, merges).await;
+            *log.inner.witness_check.lock() = WitnessCheck::Finished;
+        });
     }
 
     fn select_other_boxes(&self, options: &QuorumOptions, elapsed: Duration) -> Vec<NodeId> {
