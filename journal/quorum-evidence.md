@@ -24,8 +24,8 @@ Both trackers have no I/O. `currency/histories.rs` checks the first after every 
 - **A majority of the listed members without a set** fails for blank cards, which list only each other.
 - **Confirming no name without a set** would leave residents without names until the operator's first command.
 - **A set in every test cluster** would have removed the tests' coverage of buildings without one. Only the tests that failed changed.
-- **Replacing a dead member of three before each change** would keep such changes confirmed, but every edit would then take the handover's risk below. Only `quorum update` and a closure take it. The guide's test showed that a closure must, because it admits the successor of a dead box.
-- **Two more boxes in every read** would also cover the non-members that return with a former set. It was not built, because 600 readers would discover paths to them after a power cut.
+- **Replacing a dead member of three before each change** would keep such changes confirmed, but every edit would then take the handover's risk below. Only `quorum update`, a closure and a revocation take it. The guide's test showed that a closure must, because it admits the successor of a dead box.
+- **Two more boxes in every read** would also cover the non-members that return with a former set. It was not built, because 600 readers would discover paths to them after a power cut. The members [ask for them](bugs/W872-former-set-read-by-non-member.md) instead.
 - **Deleting an unread segment after a read** would lose a last copy to a transient error.
 
 ## The wait after a power cut
@@ -44,13 +44,13 @@ The cause was not found, and the build had other fixes too. The only new packets
 
 ## What remains
 
-Each argument names two histories that look the same to the boxes that decide. Any rule that refuses the bad one also refuses the ordinary one.
+This section first claimed that none of these has a fix, because each bad history looks like an ordinary one to the boxes that decide. An independent review refuted that: the histories are indistinguishable, but flagging an answer refuses nothing. Most are trade-offs.
 
-- **A handover by two of three.** A and B replace {A, B, C} while C is off, and the new set confirms an edit. B gets its earlier card, and starts with C, cut off from the others.
-  Their flash and messages equal those of a building whose A has just failed. So either one failed member blocks every read, or it blocks the handover, or this read misses the edit.
-  Blocking the handover leaves only a recovery, which has the same gap without any restored card. The model finds the history in `known_limit_handover_by_two_members_of_three_survives_a_restored_card`, and none without the restored card.
-- **A former set after a recovery (W404, L26).** A recovery writes nothing to a quorum of the old set. If those boxes then reach no box that knows of it, they see what they would see after a power cut in which the other boxes stay off.
-  A computer with only the key adds no information. Refusing would make every read and write need boxes outside the set, and the boxes that joined later can be unknown to the old one.
-  With working links, a member learns of the recovery unless both boxes that it asks have missed it or are silent. A non-member that returns with them can read the old set before they have.
-- **The first set** can miss a resident's change that three boxes have confirmed behind a partition: its members' flash and messages are those of a building without that change. It arrives when the partition heals.
-- **A set of one** on an old card cannot tell that the building has grown, if its join addresses are its own.
+- **A handover by two of three (W870).** A and B replace {A, B, C} while C is off, by `quorum update`, a closure or a revocation, and the new set confirms an edit. B gets its earlier card, and starts with C, cut off from the others.
+  Their flash and messages equal those of a building whose A has just failed. A read of two could end waits and permit a handover, but make no box current.
+  The model finds the history in `known_limit_handover_by_two_members_of_three_survives_a_restored_card`, and none without the restored card.
+- **A former set after a recovery (W404).** A recovery writes nothing to a quorum of the old set. If those boxes then reach no box that knows of it, they see what they would see after a power cut in which the other boxes stay off.
+  The argument holds only for such an isolated set. With working links, a member learns of the recovery unless both boxes that it asks have missed it or are silent, and [asks them before it counts for a non-member](bugs/W872-former-set-read-by-non-member.md). A member that was only paused, and has been asked since its start, does not ask again for others.
+- **A confirmation on revoked boxes (L26, L873).** A computer that reaches only the former set cannot detect the recovery, and one that was used before it prints no notice. But the edit need not be lost: members could accept entries with the operator's signature from revoked boxes. That was not tried.
+- **The first set (W871)** can miss a resident's change that three other boxes have confirmed. Those need only be off, and the change arrives when they return. Confirming no name without a set would close this, at the cost named under Options. That was not tried.
+- **A set of one** on an old card cannot tell that the building has grown, if its join addresses are its own. This holds, unless a single box is never current.
