@@ -47,10 +47,20 @@ The cause was not found, and the build had other fixes too. The only new packets
 This section first claimed that none of these has a fix, because each bad history looks like an ordinary one to the boxes that decide. An independent review refuted that: the histories are indistinguishable, but flagging an answer refuses nothing. Most are trade-offs.
 
 - **A handover by two of three (W870).** A and B replace {A, B, C} while C is off, by `quorum update`, a closure or a revocation, and the new set confirms an edit. B gets its earlier card, and starts with C, cut off from the others.
-  Their flash and messages equal those of a building whose A has just failed. A read of two could end waits and permit a handover, but make no box current.
+  Their flash and messages equal those of a building whose A has just failed. A read of two could end waits and permit a handover, but make no box current. That was [tried](#only-all-three-make-a-box-current).
   The model finds the history in `known_limit_handover_by_two_members_of_three_survives_a_restored_card`, and none without the restored card.
 - **A former set after a recovery (W404).** A recovery writes nothing to a quorum of the old set. If those boxes then reach no box that knows of it, they see what they would see after a power cut in which the other boxes stay off.
   The argument holds only for such an isolated set. With working links, a member learns of the recovery unless both boxes that it asks have missed it or are silent, and [asks them before it counts for a non-member](bugs/W872-former-set-read-by-non-member.md). A member that was only paused, and has been asked since its start, does not ask again for others.
 - **A confirmation on revoked boxes (L26, L873).** A computer that reaches only the former set cannot detect the recovery, and one that was used before it prints no notice. But the edit need not be lost: members could accept entries with the operator's signature from revoked boxes. That was not tried.
 - **The first set (W871)** can miss a resident's change that three other boxes have confirmed. Those need only be off, and the change arrives when they return. Confirming no name without a set would close this, at the cost named under Options. That was not tried.
 - **A set of one** on an old card cannot tell that the building has grown, if its join addresses are its own. This holds, unless a single box is never current.
+
+## Only all three make a box current
+
+This fix of W870 was built and not kept. A read that had two members of a set of three ended the waits, and was repeated every 2 s until it had all three.
+
+- **It works.** The model has no counterexample in 12,902 states, and finds one if two suffice. `quorum/closure_hands_over_with_two` passed three of three runs, with flagged answers after 0.2 s.
+- **It flags answers although every box runs.** A read waits for the third member only during its grace period. `former_and_new_members_that_start_together_do_not_wait_for_each_other` failed, with a flagged answer after 462 ms. The other 344 tests of `mesh` passed. One test of `server` failed once, for an unknown reason, and passed alone.
+- **It costs more than flags.** By the code, unknown names get a 503 while one of three is off. A box that starts meanwhile also postpones rollouts, and as a gateway neither starts comparisons nor sends texts. So one failure would cost all that, to prevent a wrong answer that needs a handover, a restored card and an absent member.
+
+A next attempt should wait longer for the third member, and restrict the rule to `is_template_current` and the 404. A command's read of two would still miss the edit.
