@@ -14,13 +14,15 @@ Most have no test that is expected to fail. [bugs/](bugs/) has a file for those 
 | W402 | With blank cards in two of three boxes and the third cut off, a confirmed template gets a 503 |
 | W406 | A box other than the author, on an old card, can spread a withdrawn name |
 | W550 | A zone that is removed during an outage stays current until it reconnects |
-| W702 | With sharing off in a large building, an unknown name usually gets a 503 after 15 s instead of a 404 |
 | W526 | JSON mode's forced `{` can return only the first of several records. A profile lowers one six-tool client's right calls from 265 to 231 of 360 ([measurements](output-rule.md)) |
 | P428 | About 12 % of Home Assistant's commands get a 400 with the default model |
 | H556 | The busiest measured box keeps 19 MB free, without 1,200 members or a full library of marked texts. Registering a text still tokenizes on the async thread |
 | H566, H567 | A restarting box of 0.8.0 renews the wait for a lost text. A dead box that returns can spread its unfinished proposal |
 | S411 | A box that claims protocol version 2 keeps receipts off for its zone |
 | S585 | A withdrawn text stays shared if its file is unreadable from the withdrawal until a restart |
+| W931, W932 | In a format, `"Yes, tomorrow"` still becomes `true`. `"Cal"` becomes `"cal"`, and a tool's own description is not read for units |
+| W531 | One zero-filled sector within a matrix is missed |
+| H880, P883 | A box without its own model switches only after a restart. One that restarts more often than `--wave-time` can miss a rollout that keeps the fingerprint |
 
 ## Known from 0.8.0
 
