@@ -57,10 +57,11 @@ impl ZeroRanges {
                 .filter(|range| range.end - range.start >= MIN_RANGE_BYTES);
             ranges.any(|range| {
                 let covers_tensor = range.start <= start && end < range.end + UNIT_BYTES as u64;
-                let is_last_page = range.start.is_multiple_of(PAGE_BYTES)
-                    && self.offset < range.end + UNIT_BYTES as u64;
+                let ends_file = self.offset < range.end + UNIT_BYTES as u64;
+                let is_last_page = ends_file && range.start.is_multiple_of(PAGE_BYTES);
+                let is_last_sector = ends_file && range.start.is_multiple_of(SECTOR_BYTES);
                 let is_lost_sector = !is_matrix
-                    && range.end - range.start >= SECTOR_BYTES
+                    && (range.end - range.start >= SECTOR_BYTES || is_last_sector)
                     && !(range.start > start && self.is_padded(tensors, tensor, range.start));
                 covers_tensor
                     || is_lost_sector

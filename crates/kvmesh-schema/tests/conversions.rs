@@ -243,6 +243,8 @@ fn case_of_a_symbol_is_never_converted() {
         ("Mb", "MB", false),
         ("Mg", "mg", false),
         ("MBit", "Mbit", false),
+        ("Mohm", "mohm", false),
+        ("Mute", "mute", true),
         ("5 MW", "5_mW", false),
         ("On", "on", true),
         ("OFF", "off", true),

@@ -77,6 +77,21 @@ fn zero_filled_page_within_norms_is_found() {
 }
 
 #[test]
+fn zero_filled_last_sector_of_a_norm_is_found() {
+    let tensors = [800, 2848].map(|start| TensorLayout {
+        name: "output_norm.weight".into(),
+        bytes: start..start + 2048,
+        row_bytes: 2048,
+    });
+    for (start, is_damaged) in [(4608, true), (4640, false)] {
+        let (mut content, mut ranges) = ([1; 4896], ZeroRanges::default());
+        content[start..].fill(0);
+        ranges.scan_bytes(&content);
+        assert_eq!(ranges.find_damaged_tensor(&tensors).is_some(), is_damaged);
+    }
+}
+
+#[test]
 fn zero_filled_token_types_are_refused() {
     let error = find_load_error(&ModelSpec::default(), |content| {
         let offset = memchr::memmem::find(content, b"token_type").unwrap();

@@ -16,6 +16,8 @@ const QUALIFIERS: &str = "but however although though yet unless except if when 
 const NEGATIONS: &str = "no not never cannot t";
 /// Words of two letters that are no symbols.
 const SHORT_WORDS: &str = "on no up ok in to of go";
+/// Units that look like the rest of a word after "m" or "M".
+const UNITS_WITH_VOWEL: &str = "bar bit mol ohm rad";
 
 /// What a schema allows for one value.
 pub struct Target<'a> {
@@ -157,7 +159,9 @@ pub fn changes_symbol(text: &str, constant: &str) -> bool {
             3 | 4 => {
                 let is_capitalized = !word.chars().skip(1).any(char::is_uppercase);
                 let has_vowel = letters.contains(['a', 'e', 'i', 'o', 'u', 'y']);
-                !(has_one_case(word) || is_capitalized) || letters.starts_with('m') && !has_vowel
+                !(has_one_case(word) || is_capitalized)
+                    || (letters.strip_prefix('m'))
+                        .is_some_and(|unit| !has_vowel || has_any_word(unit, UNITS_WITH_VOWEL))
             }
             _ => false,
         }
