@@ -924,3 +924,185 @@ A model that had written none of them read these commits. It ran none with a bug
 
 Another model read the reviewer's own changes. It accepted `16e3290e` (zones in the audit's mesh), `2314933b` (H44's test) and `d6b4f7d0` (a revoked box's 503).
 It objected that `ab32fa87` excused every removal on a name's author. `274bfa65` excuses only two blocks of a name's shape for each withdrawal, and had no second review.
+
+## Output, models, and the upgrade from 0.8.0
+
+- **e63ae6b7: accepted.** Cases that expected a substitution now expect the model's value or an error, and the audit allows no choice in a call. The rule requires that, but four checks are narrower:
+  - Pydantic's schemas are checked only up to `{`.
+  - SmolLM2's required call became a named one, without a check of its arguments.
+  - The suspension test no longer passes through an object's keys or arguments.
+  - The random model needs 2,000 seeds instead of 200 for 50 valid answers.
+- **`clients/tool_integer_rounded` with granite-4.0-350m-Q5_0 replaces its run with SmolLM2: as strict.** The script is unchanged. With either model, it shows the rounded number in 0.4.0, 0.5.0 and 0.6.0. With granite, 0.8.0 and the new code pass.
+- **c7a9056b, be826d57: accepted.** They add checks. The recorder omits `is_template_current`, which no earlier fixture has.
+- **b93b7c7e: as strict.** Every line of `test-mixed-mesh.sh` remains there or in `two-releases.sh`. It passed from 0.7.0, and `test-rolling-upgrade.sh` from 0.8.0, once each. The latter mostly checks convergence, and takes expected answers from another box. No old program withdraws a new one's name. CI runs neither.
+
+An independent test compared 23 requests with tools and 27 with formats with raw completions, and sent 40 scripted outputs in four token sizes. It found W860 and W861. Twelve zero-filled ranges found W862. All three are fixed.
+Of trl's 118 published chat templates, 111 have 0.8.0's prompt lengths in five chats. Three of OLMo 3 lose their empty tool section, and four that rejected those chats are refused at the start.
+Gemma 3 270M passes the checks of zeros and precision, but that base model needs a template added. Qwen's weights and llama.cpp's templates were unavailable.
+
+## Currency and the quorum
+
+| Test change | Verdict |
+| --- | --- |
+| `84a15269` | As strict. It adds sets and a first request. Its helper accepts an unconfirmed name only if all of fewer than three boxes have it, without a set |
+| `4a873aa7`, `14b9b2cc`, `c0d58bd1` | Stricter |
+| `dcaa3af5` | Changes an expected line of the guide without saying so. The value is right |
+| `a27d0ba2` | `restored_card_in_a_set_of_three_hides_no_confirmed_edit` replaces `quorum/set_of_three_misses_edit`. As strict, but simulated; accepting a refusal is legitimate |
+
+No argument in [What remains](quorum-evidence.md#what-remains) proves that its bug has no fix. Their pairs of histories are indistinguishable, but flagging an answer refuses nothing.
+
+| Argument | Verdict | Fix left to try |
+| --- | --- | --- |
+| Handover by two (W870) | A trade-off. A revocation takes this risk too, which the journal omits | Two of three end waits, and only three make a box current |
+| First set (W871) | A trade-off. Boxes that are off suffice | Without a set, names exit with 3 |
+| W404 | Holds for an isolated former set, but not with working links (W872) | A started member asks two other boxes before it counts for others |
+| L26 | Holds for the confirmation, but not for the loss. A computer used before the recovery gets no notice (L873) | Members accept operator-signed entries from revoked boxes |
+| Set of one | Holds, unless a single box is never current | None |
+
+The history checker found no violation with `blank_join_addresses` (two seeds, 21,041 checks; 0.8.0 has 70 violations with one), or with all default faults during an upgrade from 0.8.0 (9,722 checks). Fourteen cases passed once each.
+Buildings of two and four without a set, and sets of three with a dead member, were upgraded without a wrong answer.
+Real processes show W870 to W872 and L873, each in at least three runs. L400's fix causes P874: `quorum update` shrinks the set to two if the spare box's invitation is open. P770 was only read, and zones were not tested.
+
+## Commands and departed authors
+
+| Change | Verdict |
+| --- | --- |
+| a2ddbbdf | As strict. The publication's second entry (fdcb04c6) changed which chunks the link drops. The text crosses within 60 s in 1 of 30 seeds with or without it, so the precondition held by chance. At 5 kbit/s it takes at least 104 s. See [the trace](asserted-values.md) |
+| 59f47087 | As strict. Both tests relied on the bug W543, and keep their assertions |
+| 5f5daba6 | Stricter. It fails without a merge's second pass |
+| `quorum/repeated_revocation_loses_names`, replaced under that name | Stricter, because it also rejects an answer that is not current. Fails on 0.8.0, and passes now |
+| `commands/interrupted_rollback_undone`, replaced under that name | The first replacement was rejected: it watched only the new file, and passed on 0.8.0. The second watches both, and is invalid if it sees no entry. Of three runs, all fail on 0.8.0 and pass now. Its own reviewer wrote it |
+
+L505's argument holds while the releases share no protocol: 0.7.0 does delete the withdrawal from flash. The case still fails, and the warning appears.
+
+An independent test mixed boxes and programs of 0.8.0 with the new ones:
+
+- 384 random template commands from two computers were compared with a mesh of 0.8.0. One harmless difference ended three of five runs: the rollback of a staging makes its box a signer of the text in effect.
+- The new program correctly repeated a rollback, a publication, a revocation and a rollout that 0.8.0 had left unconfirmed, with their box returning or dead.
+- W743's fix held for a template, a client profile and a rollout. Revocations by either program, a readmission, and edits of templates from 0.7.0 passed.
+
+It found that P587's fix revived removed and withdrawn names ([W910](bugs/W910-readmission-revives-ended-name.md)). 7acc3dcc fixes that, without a second review. H567, H741, W744, W780, S584, P590, P593, P610, P703, L501, L502, W544 and W545 were only read.
+
+## The catch-up, and names across a key replacement
+
+No commit of this group changes an earlier release's test, and no reproduction was replaced.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 32209ec6 | Before its commit, the new catch-up test's limit gained the radio's 0.2 ms per frame, after a narrow miss | **Looser, by 8.5%.** The result is 31.5 s, and the limit rose from 31.3 to 34.0 s. That overhead is real airtime, counted for the fewest possible frames, so the limit is sound against regressions: 0.8.0 needs 1,430 s. But it was chosen after the result, on one seed. The catch-up takes 2.01 times its bare bytes' time, and must not be called within twice that. The journal gives both ratios |
+| 88c790f3 | The test of imported entries gains a closure, five lost pages and two seeds | Stricter, with the same limit |
+
+**Catch-up,** on real processes at 4 Mbps and 50 ms. Eleven joins had 640 or 1,840 edits, up to 30% loss, and 0.8.0 on neither side or one. In four, three members were killed in turn. Every box was current within 31 s, and none of 132 answers was wrong.
+
+**Key replacement.** Five meshes, four of them half 0.8.0, replaced their key twice, with restored cards, repeated names and checkpoints. No name was lost or revived. Directed cases found:
+
+- **L920,** caused by W745's fix: an outdated box ended a readmitted box's names. Fixed.
+- **S921,** caused by L746's fix: withdrawn texts stayed on every box. Fixed for names that return.
+- **L922,** open and not new: the names of a dead box that was never revoked reach no `former-names/`.
+
+The tester wrote both fixes, which had no further review. New tests cover the refusal of a copy to a non-author, and a name beyond its author's space. The export passed on real processes, as the control of `commands/dead_box_name_lost_after_key_change`.
+
+Not run: multi-hop links, many joins at once, a building's full 24 MiB, and the deletion after 30 days.
+
+## Waits for a current template (W702, W700, W78, P81, H566, W850, W851, P852)
+
+Commits 633454ca, 5962416e, 5d9accac and acc65469 only add tests. They change no existing test or checker, and replace no reproduction.
+
+633454ca weakens one statement of the manual: with sharing off, an unknown name can get a 503 in a mesh without a fault (P941). The 404 for a confirmed template that it removes was worse.
+
+ee7ede6a ("Change test:", another group) is as strict: the same assertion, with a new prompt for `response_format` on `/v1/completions` only. It avoids a 400 that the manual documents, for a forced value whose words the prompt lacks. This test does not assert that 400. Both cases pass.
+
+An independent test ran real processes:
+
+- **Cases.** `log/sharing_off_confirmed_name_404`, `log/sharing_off_outage_404`, `log/suspended_box_stays_current`, `log/restart_renews_lost_text_wait` and `quorum/base_name_template_not_awaited` passed, once or twice each.
+- **Privacy.** A box with sharing off sent 36 and 31 packets in 50 s without requests, and 31 and 36 with about 340. Its reads stayed 8 to 10 s apart.
+- **Idle traffic.** Among 20 boxes, four with sharing off sent 0.8 packets/s each instead of 0.1, and the mesh 14.3 instead of 10.5. Without a quorum they sent up to 2.9. They wrote nothing to the card. Large meshes and 802.11s were not measured.
+- **Mixed with 0.8.0.** Among eight boxes, 12 of 12 unknown names got a 404 within 10 s, also with two boxes dead, and 6 of 6 new templates were found.
+- **The default model name.** After a restart, pause or outage, with sharing on and off, also among boxes of 0.8.0, no answer without a template took over 1.9 s, and each event delayed one request per box. After a 70 s outage, a request for a template was current within 1.1 s with sharing on.
+
+It found P940, a second wait for a template with the default name (fixed in 1d753d8b), and P941, which is open. P81, W850 and W851 were only read.
+
+## Zones and gateways
+
+| Change | Verdict |
+| --- | --- |
+| 2553743d | As strict: `Site::start` runs the same commands in the same order |
+| 4a18ea11 | Stricter: it adds a test, and the existing one keeps its seeds, random streams and checks |
+| 4cec59a1, the fuzzer's check of removed zones, narrowed before its first commit | Accepted. A zone that cannot know of its removal cannot refuse an edit, so the former check was unsatisfiable. Seeds 0 to 239 had four such deliveries between two zones. None was of a confirmed edit, or of one whose command knew of the receiver's removal. The exemption is wider than necessary: it also skips the latter, about 36 times in those seeds. The failing seed was not recorded |
+
+Two cases now return at their first change, which correctly exits with 3, so they no longer test their bugs.
+
+| Case | Replacement |
+| --- | --- |
+| `zones/link_without_confirmed_edit` (W549) | `zones/restored_zone_linked_without_edit` |
+| `zones/new_zone_read_loses_setting` (L511) | `zones/restored_zone_read_loses_setting` |
+
+Each replacement confirms that change between a removal and a restoration of the disconnected zone, and keeps the trigger and the check. Each failed on 0.8.0, passed its control there, and passed three of three runs with the fixes.
+
+The test of the fixes ran on real processes. It covered a box-by-box upgrade with computers of both releases, downgrades, late boxes of 0.8.0, moved and blank gateways, removal and restoration, closure, recovery, imported entries of 0.7.0, concurrent edits, and two runs of `zones/site_history`. It found no loss, wrong answer or split, and three bugs that S411's fix had caused:
+
+- P900, fixed in c7d96202: one gateway of 0.8.0 made commands fail beside an upgraded one.
+- P901, open: boxes of 0.8.0 that join once receipts are required can make every edit exit with 3.
+- P902, fixed in 02b06653: a false warning of 0.7.0.
+
+Slow radios, large zones and a dishonest gateway were not tested. The fuzzer has no gateway moves, failed radios or blank cards.
+
+## Rollouts
+
+| Commit | Verdict |
+| --- | --- |
+| 46b9006c, the fixture in `http_server.rs` | As strict. One field, `gate`, replaces `drain`, which no test cancelled. No assertion changed. It lacks a commit of its own, and could not have compiled in one. |
+| 8f3d7c04 | As strict. It waits for the start's log line, and the counts are unchanged. |
+| a7d677b0 | Stricter by reading. Only the second template now exceeds the context, so checking the longest one no longer passes. |
+
+No reproduction was replaced.
+
+**The random histories can fail.** Of 14 single mutations, 500 histories found nine. Five survived: a switch while the box is not current, a fallback's adoption from an outdated log, a failure reported while the other kind is untried, a missing check of H569 (which has its own test), and a missing pause check that another repeats.
+Only 1,484 of 2,000 histories reach the check of final targets. They never delete the own model of a box that runs it, never set a wave time, and have no real files, so they could not find H880, P881 or P883.
+
+**On real processes,** two meshes of five boxes mixed 0.8.0 with the new code through model and config rollouts, a pause and a rollback. The new boxes answered all 573 requests on reused connections, and each fingerprint had one answer. Boxes of 0.8.0 dropped 12 (H571).
+Nine boxes were upgraded between waves, during a pause, in an attempt, or by replacing the running program. All reached the target, and the five whose blocks were compared lost none.
+
+The test found five bugs that the fixes had caused: H880 and P881 to P884. 1a87e360 and d5363e1d fix them, and only add tests. Those two commits have had no independent review. Several zones, TLS and the loss of unsynced writes were not tested.
+
+## The box's memory, threads and package
+
+| Commit | Verdict |
+| --- | --- |
+| e03284ab | As strict: the same equality, from the new estimate |
+| 4a901ec6 | As strict. The old test asserted P425's cause. Each limit is still reached; the total grows from 2n + 1 requests to 4n + 1, within the same bytes |
+| ab39bcc8, 0e663db3, and 82601703's line in `test-package.sh` | They only add |
+| 963f15ea | Stricter: two more stages, the larger model, and no `--force-confold`. Read, not run |
+| 3300fb02 | Necessary, but narrower. It checks the budget's 10 MB, not the refusal, which `published_and_staged_texts_have_a_total_limit` covers. No case now shows H21 for a larger library of 0.8.0, which is still loaded whole |
+
+`models/k_quant_memory_check` and `models/hybrid_model_memory_check` are replaced by the same scripts with weight bytes of 1, because W531's check refuses zeros. They are as strict.
+On 0.8.0 both still fail, with 1,966 of 1,935 MB and 560 of 427 MB, and their controls pass. Now both are refused for memory, and the Q4_0 control still starts.
+
+**The test of the fixes** found two bugs that they had caused:
+
+- W890, fixed in 5ba230ab: an edit during tokenization moved a prompt's tools, which changed 94 of 1,415 answers. Afterwards none of 5,822 changed.
+- P891: in a library of over 6 MiB, a removal or a shortening edit cannot be rolled back.
+
+Without a find, it covered 69 edits under load for outdated versions, 53 withdrawals during tokenization, and nine of the original cases.
+Three configurations, each at its longest accepted context, survived a minute of full contexts and oversized prompts under an enforced 427 MB, with at most 387 MB.
+Of 11 configurations that 0.8.0 starts, three are now refused and one gets a shorter context; 93cd4066 completes the upgrade step.
+
+## The testers' own repairs
+
+| Commit | Verdict |
+| --- | --- |
+| 8f37278a | Stricter for calls. The sentence's case for formats has moved to a new test. The audit's checker still accepts any "Yes, ..." in a format, as before |
+| b871719d | Stricter: one accepted case is now refused, three refusals are new, and padding still passes |
+| 1d03ca62 | Necessary, with the same answer. It drops the guarantee that a root ends at "No,", which W931 has traded away (P961). The root's assertion in `qualified_sentence_is_no_boolean` has no newline either, so it would hold for any sentence; the real model confirms that refusal |
+| 302d6737 | Stricter: every ID needs a row, a case and a journal file. H21's case must now pass, and does, with 9.5 of 10 MB. Only P891's row mentions larger libraries, and its case measures no memory |
+
+`commands/interrupted_rollback_undone` is replaced under that name, and is as strict: the same signal, attempts and assertion, with both journal files and one more precondition. It failed on 0.8.0 in three of three runs, and passes now in two of two. No command is now interrupted after its entry's removal without a result; the control interrupts 40 of 40, and passes.
+
+**The test of the fixes** found no repair that is worse than its bug, and four remainders:
+
+- W962: the file's last, partial sector escapes W934's check, and changed two of three answers.
+- W963: "Mohm" still becomes "mohm".
+- P961: with W931's fix, 5 of 16 plain questions with a boolean root get a 400, instead of 2.
+- P960: with P883's fix, a rollout that repeats the state format ignores `--wave-time`, as in 0.8.0.
+
+The cases of H880, P881 to P884, P608, W910, W860 to W862, W890, P900, P940, L920 and S921 passed once each. Ten other zero-filled sectors were refused, and 19 prompts tested the conversions on the default model. A readmitted author's naming and withdrawal outlasted a restart of every box. W933 was only read.
