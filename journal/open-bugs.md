@@ -23,6 +23,7 @@ Most have no test that is expected to fail. [bugs/](bugs/) has a file for those 
 | W931, W932 | In a format, `"Yes, tomorrow"` still becomes `true`. `"Cal"` becomes `"cal"`, and a tool's own description is not read for units |
 | W531 | One zero-filled sector within a matrix is missed |
 | H880, P883 | A box without its own model switches only after a restart. One that restarts more often than `--wave-time` can miss a rollout that keeps the fingerprint |
+| H950 | A lead. Two server tests in which a box starts beside paused peers each timed out once under heavy load, after the peers had resumed. 400 further runs of both passed |
 
 ## Known from 0.8.0
 

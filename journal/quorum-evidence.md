@@ -57,7 +57,7 @@ This section first claimed that none of these has a fix, because each bad histor
 
 ## Only all three make a box current
 
-This fix of W870 was built and not kept. A read that had two members of a set of three ended the waits, and was repeated every 2 s until it had all three.
+This fix of W870 was built and not kept ([the patch](patches/W870.patch), whose documents describe it as applied). A read that had two members of a set of three ended the waits, and was repeated every 2 s until it had all three.
 
 - **It works.** The model has no counterexample in 12,902 states, and finds one if two suffice. `quorum/closure_hands_over_with_two` passed three of three runs, with flagged answers after 0.2 s.
 - **It flags answers although every box runs.** A read waits for the third member only during its grace period. `former_and_new_members_that_start_together_do_not_wait_for_each_other` failed, with a flagged answer after 462 ms. The other 344 tests of `mesh` passed. One test of `server` failed once, for an unknown reason, and passed alone.
