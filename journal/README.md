@@ -147,5 +147,6 @@ Each file records one design decision: the problem, every option with its number
 - [A compatibility test that notices every file](compatibility-fixture.md)
 - [The deadlines of four large cases and seed 2028](large-case-deadlines.md)
 - [What the fixes of 0.7.0 cost](cost-of-0.7.0.md)
+- [What the fixes after 0.8.0 cost](cost-of-the-fixes-after-0.8.0.md)
 - [The manual's figures of 0.6.0 and 0.7.0](figures-of-0.6.0-and-0.7.0.md)
 - [Runs before 0.5.0](runs-before-0.5.md)
