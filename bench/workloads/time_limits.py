@@ -4,8 +4,9 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from bench.workloads.link_limit import compute_acquisitions
 from bench.workloads.records import Record
-from bench.workloads.ttft_model import DECODE_S_PER_TOKEN, PREFILL_S_PER_TOKEN, estimate_ttft
+from bench.workloads.ttft_model import BYTES_PER_TOKEN, DECODE_S_PER_TOKEN, PREFILL_S_PER_TOKEN, estimate_ttft
 
 
 @dataclass(frozen=True)
@@ -13,6 +14,8 @@ class Limit:
     ideal_s: float
     # No queue, and the least time to compute the new tokens and to restore the others from flash.
     hardware_s: float
+    # The same, but state reaches a box only through its engine and its link, and must fit its flash.
+    link_s: float
 
 
 def find_resident_texts(records: Sequence[Record]) -> set[str]:
@@ -26,7 +29,7 @@ def find_resident_texts(records: Sequence[Record]) -> set[str]:
     return {text_id for text_id in first_texts if names.get(text_id, text_id) in common_names}
 
 
-def compute_limits(records: Sequence[Record], profile: Record | None) -> dict[int, Limit]:
+def compute_limits(records: Sequence[Record], profile: Record | None, zone_size: int) -> dict[int, Limit]:
     """Return the limits by record index."""
     profile = profile or {}
     prefill_s_per_token = 1 / profile["prefill_tokens_per_s"] if profile else PREFILL_S_PER_TOKEN
@@ -38,6 +41,8 @@ def compute_limits(records: Sequence[Record], profile: Record | None) -> dict[in
     ideal_ttfts = estimate_ttft(records, "ideal", prefill_s_per_token)
     floor_ttfts = estimate_ttft(records, "floor", prefill_s_per_token)
     resident_texts = find_resident_texts(records)
+    bytes_per_token = profile.get("state_bytes_per_token", BYTES_PER_TOKEN)
+    acquisitions = compute_acquisitions(records, prefill_s_per_token, bytes_per_token, zone_size)
     limits: dict[int, Limit] = {}
     conversations: set[str] = set()
     for index, ideal_s in ideal_ttfts.items():
@@ -51,5 +56,9 @@ def compute_limits(records: Sequence[Record], profile: Record | None) -> dict[in
         restored_count = 0 if prompt.get("conversation") in conversations else max(0, token_count - computed_count)
         if "conversation" in prompt:
             conversations.add(prompt["conversation"])
-        limits[index] = Limit(ideal_s, floor_s + restored_count * restore_s_per_token)
+        hardware_s = floor_s + restored_count * restore_s_per_token
+        acquisition = acquisitions[index]
+        link_s = DECODE_S_PER_TOKEN + prompt["user_tokens"] * prefill_s_per_token + acquisition.duration_s
+        link_s += max(0, restored_count - acquisition.token_count) * restore_s_per_token
+        limits[index] = Limit(ideal_s, hardware_s, max(hardware_s, link_s))
     return limits

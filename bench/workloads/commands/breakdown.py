@@ -81,8 +81,8 @@ def describe_circumstance(prompt: Record, other_user_count: int, outages: Sequen
 def load_samples(directory: Path, report: Record) -> list[Sample]:
     """Return the answered prompts, fastest first."""
     records, results = load_run(directory)
-    limits, outages = compute_limits(records, report["engine_profile"]), find_outages(records)
     zone_size = records[0].get("zone_nodes", DEFAULT_ZONE_SIZE) if report["zone_count"] > 1 else records[0]["nodes"]
+    limits, outages = compute_limits(records, report["engine_profile"], zone_size), find_outages(records)
     users: dict[tuple[int, tuple[str, ...]], set[int]] = defaultdict(set)
     samples = []
     for index, prompt in enumerate(records):
@@ -117,11 +117,17 @@ def format_prompt_times(samples: Sequence[Sample]) -> str:
     ttfts_s = [statistics.fmean(sample.ttft_s for sample in group) for group in groups]
     ideal_limits_s = [statistics.fmean(sample.limit.ideal_s for sample in group) for group in groups]
     limits_s = [statistics.fmean(sample.limit.hardware_s for sample in group) for group in groups]
+    link_limits_s = [statistics.fmean(sample.limit.link_s for sample in group) for group in groups]
     rows = [
         ["**TTFT**", *(f"**{time_s:.3f}**" for time_s in ttfts_s)],
         ["Ideal cache", *(f"{time_s:.3f}" for time_s in ideal_limits_s)],
         ["Limit: no queue, and the least restoring", *(f"{time_s:.3f}" for time_s in limits_s)],
         ["TTFT / limit", *(f"{time_s / limit_s:.1f}" for time_s, limit_s in zip(ttfts_s, limits_s, strict=True))],
+        ["Limit with links and engine", *(f"{time_s:.3f}" for time_s in link_limits_s)],
+        [
+            "TTFT / that limit",
+            *(f"{time_s / limit_s:.1f}" for time_s, limit_s in zip(ttfts_s, link_limits_s, strict=True)),
+        ],
     ]
     for name, label in PROMPT_LABELS.items():
         times_s = [statistics.fmean(sample.times_s.get(name, 0) for sample in group) for group in groups]
@@ -134,6 +140,7 @@ def format_percentiles(samples: Sequence[Sample]) -> str:
         "TTFT": [sample.ttft_s for sample in samples],
         "Ideal cache": sorted(sample.limit.ideal_s for sample in samples),
         "Limit: no queue, and the least restoring": sorted(sample.limit.hardware_s for sample in samples),
+        "Limit with links and engine": sorted(sample.limit.link_s for sample in samples),
     }
     indexes = [math.ceil(percent * len(samples) / 100) - 1 for percent in (50, 90, 99, 100)]
     rows = [[name, *(f"{values[index]:.2f}" for index in indexes)] for name, values in series.items()]
@@ -150,10 +157,12 @@ def format_tail_causes(samples: Sequence[Sample]) -> str:
             str(len(group)),
             f"{statistics.fmean(sample.ttft_s for sample in group):.2f}",
             f"{statistics.fmean(sample.limit.hardware_s for sample in group):.2f}",
+            f"{statistics.fmean(sample.limit.link_s for sample in group):.2f}",
         ]
         for key, group in sorted(groups.items(), key=lambda item: -len(item[1]))
     ]
-    return format_table(["Slowest 1 %: longest activity", "Circumstance", "Prompts", "Mean TTFT", "Limit"], rows)
+    header = ["Slowest 1 %: longest activity", "Circumstance", "Prompts", "Mean TTFT", "Limit", "With links and engine"]
+    return format_table(header, rows)
 
 
 def format_duration(duration_s: float | None) -> str:

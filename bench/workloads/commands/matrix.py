@@ -19,6 +19,7 @@ from typing import Any
 
 from bench.harness.lab_mesh import BINARY_DIRECTORY
 from bench.workloads.generator import Workload
+from bench.workloads.hard_cases import HARD_CASE_BUILDERS
 from bench.workloads.limits import LIMIT_BUILDERS
 from bench.workloads.reference import BUILDERS, write_workloads
 from bench.workloads.scoring import score_runs
@@ -64,7 +65,7 @@ def find_builder(workload: str) -> Callable[[int, str], Workload]:
     """Return the builder of a name such as `peak-building`, or exit with the known names."""
     builders_by_name = {
         builder.__name__.removeprefix("build_").replace("_", "-"): builder
-        for builder in [*BUILDERS, *VARIANT_BUILDERS, *TARGET_BUILDERS]
+        for builder in [*BUILDERS, *VARIANT_BUILDERS, *TARGET_BUILDERS, *HARD_CASE_BUILDERS]
     }
     builders = {
         f"{name}-{topology}": builder
