@@ -15,7 +15,7 @@ PROFILE = {
 
 def test_limit_restores_all_but_the_most_common_text_and_first_uses() -> None:
     records: list[Record] = [
-        {"type": "scenario", "flash_mb": 48},
+        {"type": "scenario", "flash_mb": 48, "nodes": 3, "link_mbps": [2, 8], "loss": 0},
         {"type": "text", "id": "house", "tokens": 1000},
         {"type": "text", "id": "recipes", "tokens": 500},
         {"type": "publish", "at_s": -9, "node": 0, "name": "house", "instructions": ["house"]},
@@ -23,6 +23,6 @@ def test_limit_restores_all_but_the_most_common_text_and_first_uses() -> None:
     for node, instructions in enumerate([["house"], ["house", "recipes"], ["house", "recipes"]]):
         prompt = {"at_s": 100 * node, "node": node, "instructions": instructions, "user_tokens": 10, "max_tokens": 1}
         records.append({"type": "prompt", **prompt})
-    limits = compute_limits(records, PROFILE).values()
+    limits = compute_limits(records, PROFILE, zone_size=3).values()
     assert [limit.ideal_s for limit in limits] == pytest.approx([0.2, 5.2, 0.2])
     assert [limit.hardware_s for limit in limits] == pytest.approx([0.2, 5.2, 1.2])
