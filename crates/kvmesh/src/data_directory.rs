@@ -210,20 +210,25 @@ async fn run_with_timeout<T: Send + 'static>(
         .with_context(|| format!("the card did not respond within {READ_TIMEOUT:?}"))??
 }
 
-/// Durably overwrites and deletes the subdirectories `names`, except for the blocklist. After an error,
-/// it erases the rest and then fails. The caller holds the [`DirectoryLock`].
-pub(crate) fn erase_directories(data_directory: &Path, names: &[&str]) -> anyhow::Result<()> {
+/// Durably overwrites and deletes the subdirectories `names`, except for the blocklist and `kept_paths`.
+/// After an error, it erases the rest and then fails. The caller holds the [`DirectoryLock`].
+pub(crate) fn erase_directories(
+    data_directory: &Path,
+    names: &[&str],
+    kept_paths: &[&str],
+) -> anyhow::Result<()> {
     let mut result = Ok(());
     for name in names {
         let describe_failure = || format!("cannot delete {}", data_directory.join(name).display());
-        result = result.and(erase_directory(data_directory, name).with_context(describe_failure));
+        result = result
+            .and(erase_directory(data_directory, name, kept_paths).with_context(describe_failure));
     }
     File::open(data_directory)?.sync_all()?;
     result
 }
 
 /// Erases the box's files, and then deletes the directory if it is empty and neither a link nor a mount point.
-fn erase_directory(data_directory: &Path, name: &str) -> std::io::Result<()> {
+fn erase_directory(data_directory: &Path, name: &str, kept_paths: &[&str]) -> std::io::Result<()> {
     let directory = data_directory.join(name);
     match directory.symlink_metadata() {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
@@ -237,8 +242,9 @@ fn erase_directory(data_directory: &Path, name: &str) -> std::io::Result<()> {
         let stem = file_name.split('.').next().unwrap_or_default();
         let is_foreign = entry.file_type().is_ok_and(|file_type| file_type.is_dir())
             || (name == BLOCK_DIRECTORY && FileName::parse(&format!("{stem}.block")).is_none());
-        let is_blocklist = kvmesh_node::BLOCKLIST_PATHS.contains(&&*format!("{name}/{file_name}"));
-        if !(is_foreign || is_blocklist) {
+        let path = &*format!("{name}/{file_name}");
+        let is_kept = kvmesh_node::BLOCKLIST_PATHS.contains(&path) || kept_paths.contains(&path);
+        if !(is_foreign || is_kept) {
             result = result.and(erase_entry(&entry));
         }
     }

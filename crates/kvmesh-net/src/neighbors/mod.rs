@@ -35,4 +35,5 @@ mod types;
 
 pub use handle::Neighbors;
 pub use link_check::LinkState;
+pub use storage::NEIGHBOR_PATHS;
 pub use types::{Neighbor, NeighborChange, NeighborConfig};

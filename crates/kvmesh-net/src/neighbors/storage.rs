@@ -20,6 +20,9 @@ const ADDRESSES_FILE: StateFile = StateFile {
     ..STATE_FILE
 };
 
+/// They hold nothing about the resident. No other box could tell a box who lists it as a neighbor.
+pub const NEIGHBOR_PATHS: [&str; 2] = [STATE_FILE.path, ADDRESSES_FILE.path];
+
 pub struct Files {
     pub state: SavedState,
     /// Of the neighbors. A power cut or a damaged segment can take a neighbor's membership record,

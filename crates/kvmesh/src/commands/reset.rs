@@ -2,6 +2,7 @@
 
 use anyhow::ensure;
 use clap::Args;
+use kvmesh_net::neighbors::NEIGHBOR_PATHS;
 
 use crate::config_options::ConfigOptions;
 use crate::data_directory::{
@@ -44,7 +45,7 @@ pub fn reset_box(options: ResetOptions, output: Output) -> anyhow::Result<()> {
     );
     options.confirmation.require_answer(&question)?;
     run_with_progress("Erasing", || {
-        erase_directories(&data_directory, &ERASED_DIRECTORIES)
+        erase_directories(&data_directory, &ERASED_DIRECTORIES, &NEIGHBOR_PATHS)
     })?;
     if config.http.api_key.is_some() {
         eprintln!(

@@ -224,7 +224,7 @@ async fn enrol_box(
             names.push(RESIDENT_DIRECTORY);
             let _ = writeln!(io::stderr(), "warning: {UNSHARED_TEXTS_NOTICE}");
         }
-        erase_directories(data_directory, &names)?;
+        erase_directories(data_directory, &names, &[])?;
     }
     save_json_file(disk, JOIN_ADDRESSES_PATH, &file.join_addresses).await?;
     save_json_file(disk, OPERATOR_PATH, &operator).await?;

@@ -77,6 +77,22 @@ fn reset_and_a_new_enrolment_keep_the_blocklist() {
     }
 }
 
+/// The former neighbors of a box that had forgotten them would miss its new blocks (P616).
+#[test]
+fn reset_keeps_the_neighbors_but_a_new_enrolment_does_not() {
+    let test_box = TestBox::new();
+    let directory = &test_box.config.data_directory;
+    let (_, path) = create_operator_with_invitation(&test_box, "invitation");
+    replace_enrolment(&test_box, &path);
+    fs::create_dir(directory.join("state")).unwrap();
+    let paths = kvmesh_net::neighbors::NEIGHBOR_PATHS.map(|path| directory.join(path));
+    (paths.iter()).for_each(|path| fs::write(path, "neighbors").unwrap());
+    test_box.run_json_command(&["reset", "--yes"]);
+    assert!(paths.iter().all(|path| path.exists()));
+    replace_enrolment(&test_box, &path);
+    assert!(!paths.iter().any(|path| path.exists()));
+}
+
 #[test]
 fn only_a_change_of_operator_erases_the_shared_texts() {
     let test_box = TestBox::new();
