@@ -184,7 +184,7 @@ impl StoreState {
         if let Some(deletion) = self.remove_entry(entry) {
             tracing::warn!(key = ?entry.block.id.key, %error, "removing an unreadable block");
             if entry.block.id.scope == Scope::Shared {
-                self.damage.send_replace(());
+                self.damage.send_replace(true);
             }
             // The deletion queues behind the operations that a prompt defers.
             if priority != ReadPriority::Prompt {

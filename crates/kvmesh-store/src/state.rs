@@ -51,8 +51,8 @@ pub(crate) struct StoreState {
     pub is_eviction_suspended: AtomicBool,
     pub has_opened_with_blocks: AtomicBool,
     pub budget_exceeded: Notify,
-    /// Changes when a read finds a shared block damaged.
-    pub damage: watch::Sender<()>,
+    /// Set, and marked as changed, whenever a read finds a shared block damaged.
+    pub damage: watch::Sender<bool>,
     pub index: Mutex<Index>,
     /// Serialize the changes to one key's file. Reads take no lock: they verify what they get.
     file_locks: LockMap<BlockKey>,

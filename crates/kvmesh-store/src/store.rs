@@ -318,7 +318,8 @@ impl Store {
     }
 
     /// Changes whenever a read has removed a damaged shared block.
-    pub fn subscribe_to_damage(&self) -> tokio::sync::watch::Receiver<()> {
+    /// Its value tells whether that has happened since `open`.
+    pub fn subscribe_to_damage(&self) -> tokio::sync::watch::Receiver<bool> {
         self.0.damage.subscribe()
     }
 

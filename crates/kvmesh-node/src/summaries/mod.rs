@@ -57,9 +57,11 @@ impl Summaries {
         platform.spawn(storage::run_storage(state.clone(), store.clone()));
         let task = task::SyncTask::new(platform, mesh, neighbors, state.clone());
         let stop_token = CancellationToken::new();
-        let run = stop_token
-            .clone()
-            .run_until_cancelled_owned(task.run(changes, recovery));
+        let run = stop_token.clone().run_until_cancelled_owned(task.run(
+            changes,
+            recovery,
+            store.subscribe_to_damage(),
+        ));
         platform.spawn(async move {
             run.await;
         });

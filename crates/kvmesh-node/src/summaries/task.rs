@@ -22,7 +22,7 @@ use kvmesh_store::StoreChange;
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::rngs::StdRng;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -151,6 +151,7 @@ impl SyncTask {
         mut self,
         mut store_changes: mpsc::UnboundedReceiver<StoreChange>,
         recovery: impl Future<Output = ()>,
+        mut damage: watch::Receiver<bool>,
     ) {
         for neighbor in self.neighbors.get_neighbors() {
             let delay = CONFIRMATION_DELAY.mul_f64(self.rng.random_range(1.0..2.0));
@@ -171,6 +172,8 @@ impl SyncTask {
         // Until then, the transport would drop every summary.
         self.mesh.wait_for_synced_peer().await;
         let mut resumptions = self.mesh.transport().subscribe_to_resumptions();
+        let mut damage_report =
+            std::pin::pin!(damage.wait_for(|is_found| *is_found).map(drop).fuse());
         let mut next_permit = None;
         loop {
             if next_permit.is_none() && !self.due_ids.is_empty() {
@@ -196,6 +199,10 @@ impl SyncTask {
                 Some(change) = self.neighbor_changes.recv() => self.handle_neighbor_change(change),
                 Some(change) = store_changes.recv() => self.handle_store_change(change),
                 () = &mut recovery => self.finish_recovery(),
+                // The neighbors' stale summaries list the damaged block.
+                () = &mut damage_report, if self.deferral_end_time.is_some() => {
+                    self.deferral_end_time = self.publication_time.or(Some(Instant::now()));
+                }
                 Ok(()) = resumptions.changed() => self.handle_resumption(),
                 Some(result) = self.results.recv() => self.finish_exchange(result),
                 () = sleep_until(deadline.unwrap_or_else(Instant::now)), if deadline.is_some() => {

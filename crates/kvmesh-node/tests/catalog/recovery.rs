@@ -401,3 +401,31 @@ fn box_copies_a_stale_summary_from_a_box_that_is_not_its_neighbor() {
         cluster.wait_until(PROMISED_DELAY_S, has_all_keys).await;
     });
 }
+
+/// Without damage, the complete summary of this mesh may take 80 s (P422).
+#[test]
+fn damaged_block_leaves_the_catalogs_as_soon_as_a_restart_has_verified_the_cache() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(80), 4).await;
+        let mut keys = Vec::new();
+        for holder in 0..4 {
+            keys.push(cluster.save_blocks(holder, 0..101, None).await);
+        }
+        sleep_seconds(1000).await;
+        for (holder, keys) in keys.iter().enumerate() {
+            let disk = cluster.network.get_disk(holder);
+            disk.set_file(&disk.list_paths("blocks/")[0], "damaged".into());
+            cluster.start_nodes([holder]).await;
+            disk.set_faults(DiskFaults {
+                latency: Duration::from_millis(100),
+                ..DiskFaults::default()
+            });
+            cluster.nodes[holder].store.wait_until_verified().await;
+            sleep_seconds(10).await;
+            for index in cluster.list_neighbors(holder) {
+                let is_listed = |key: &&BlockKey| cluster.is_in_catalog(index, holder, key);
+                assert_eq!(keys.iter().filter(is_listed).count(), 100);
+            }
+        }
+    });
+}
