@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kvmesh_core::codec::{DecodeError, decode};
-use kvmesh_core::digest::Fingerprint;
+use kvmesh_core::digest::{Digest, Fingerprint};
 use kvmesh_core::identity::{NodeId, PublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,17 @@ pub struct Member {
     pub zone: ZoneId,
     /// The highest that the box spoke when it was last heard of. 1 for releases up to 0.7.0.
     pub protocol_version: u8,
+}
+
+impl Member {
+    pub fn is_sharing(&self) -> bool {
+        self.fingerprint != derive_non_sharing_fingerprint(&self.id)
+    }
+}
+
+/// What a box with sharing off declares in the member list. No other box has the same.
+pub fn derive_non_sharing_fingerprint(id: &NodeId) -> Fingerprint {
+    Fingerprint(Digest::compute(&id.0).0)
 }
 
 /// The latest verified record in one slot of one member.

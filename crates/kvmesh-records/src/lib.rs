@@ -23,7 +23,7 @@ mod zone;
 
 pub use admission::{Admission, MAX_BOXES_PER_OPEN_INVITATION, is_invitation_full, is_zone_full};
 pub use certificate::{Certificate, Invitation, MAX_LABEL_BYTES};
-pub use content::{Content, Member, MemberRecord, MembershipBody};
+pub use content::{Content, Member, MemberRecord, MembershipBody, derive_non_sharing_fingerprint};
 pub use credentials::Credentials;
 pub use error::{InsertError, MeshError, RecordError};
 pub use known_members::KnownMembers;

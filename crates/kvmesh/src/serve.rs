@@ -14,7 +14,7 @@ use kvmesh_core::identity::KeyPair;
 use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_engine::Model;
 use kvmesh_log::rollouts::RolloutKind;
-use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig, load_view};
+use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig, derive_non_sharing_fingerprint, load_view};
 use kvmesh_net::neighbors::{NeighborConfig, Neighbors};
 use kvmesh_node::rollouts::{LocalRollouts, RolloutView};
 use kvmesh_node::{Node, NodeConfig, Policy};
@@ -41,7 +41,6 @@ use crate::rollout::{
     Driver, NodeHost, OsMachine, Startup, Switch, refuse_prompts, wait_for_switch,
 };
 use crate::state_format::load_default_state_format;
-use crate::status::derive_non_sharing_fingerprint;
 use crate::terminal::Output;
 use crate::tls::ServerCertificate;
 

@@ -32,7 +32,7 @@ pub use kvmesh_records::{
     Credentials, InsertError, Invitation, KnownMembers, MAX_BOXES_PER_OPEN_INVITATION,
     MAX_LABEL_BYTES, MAX_MEMBER_COUNT, MAX_RECORD_BYTES, MAX_TEMPLATE_BYTES, Member, MemberRecord,
     MemberTopic, MeshError, MeshView, REPLICA_COUNT, Record, RecordError, SEED_MEMBERS_PATH,
-    SignedChange, Urgency,
+    SignedChange, Urgency, derive_non_sharing_fingerprint,
 };
 pub use persistence::load_view;
 pub use state::{MeshChange, MeshConfig};

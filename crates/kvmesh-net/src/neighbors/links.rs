@@ -181,7 +181,7 @@ impl NeighborService {
         }
     }
 
-    /// Drops a peer that was revoked or has been unreachable for long.
+    /// Drops a peer that was revoked, has turned sharing off, or has been unreachable for long.
     pub(super) fn forget_peer(&self, peer: &NodeId) {
         let mut state = self.state.lock();
         self.remove_neighbor_locked(&mut state, peer);

@@ -1,4 +1,4 @@
-//! Keeps the peer table in step with the member list: fingerprints and revocations.
+//! Keeps the peer table in step with the member list: fingerprints, revocations, and boxes with sharing off.
 
 use std::sync::Arc;
 
@@ -6,6 +6,7 @@ use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::NodeId;
 use tokio::sync::mpsc;
 
+use super::messages::Message;
 use super::service::NeighborService;
 use crate::mesh::MeshChange;
 
@@ -80,6 +81,15 @@ impl NeighborService {
     }
 
     fn refresh_fingerprint(&self, id: &NodeId) {
+        if (self.mesh.get_member(id)).is_some_and(|member| !member.is_sharing()) {
+            let was_neighbor = self.state.lock().is_neighbor(id);
+            self.forget_peer(id);
+            // Such a box answers nothing. If its record is outdated, this restores the relation.
+            if was_neighbor {
+                self.send(*id, &Message::RepeatLink);
+            }
+            return;
+        }
         let has_same_fingerprint = self.has_same_fingerprint(id);
         if let Some(peer) = self.state.lock().saved.table.peers.get_mut(id) {
             peer.has_same_fingerprint = has_same_fingerprint;

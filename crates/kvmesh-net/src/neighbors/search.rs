@@ -52,6 +52,7 @@ struct Search<'a> {
 /// Adds measurements to the peer table.
 pub async fn search_peers(service: &Arc<NeighborService>, prober: &mut Prober) {
     let mut random_members: Vec<NodeId> = (service.mesh.get_members().iter())
+        .filter(|member| member.is_sharing())
         .map(|member| member.id)
         .filter(|id| *id != service.mesh.local_id())
         .collect();

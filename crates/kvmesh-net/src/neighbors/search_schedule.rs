@@ -90,7 +90,8 @@ impl SearchSchedule {
 
     fn needs_retry(&self) -> bool {
         let config = &self.service.config;
-        let member_count = self.service.mesh.get_members().len();
+        let members = self.service.mesh.get_members();
+        let member_count = members.iter().filter(|member| member.is_sharing()).count();
         let is_small_mesh = self.service.is_small_mesh();
         let table = &self.service.state.lock().saved.table;
         let is_isolated = table.is_isolated(config.neighbor_count);

@@ -11,6 +11,7 @@ use kvmesh_core::key::{BlockId, BlockKey, PrivateSalt};
 use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig, Operator};
 use kvmesh_net::neighbors::{NeighborConfig, Neighbors};
 use kvmesh_node::summaries::Summaries;
+use kvmesh_platform::Platform;
 use kvmesh_sim::{LinkConfig, SimNetwork, get_node_address, run_simulation};
 use kvmesh_store::{Store, StoreConfig};
 use tokio::time::{Instant, sleep};
@@ -37,6 +38,16 @@ fn create_key_pair(index: usize) -> KeyPair {
 
 pub fn create_operator() -> Operator {
     Operator::new(KeyPair::from_seed([2; 32]))
+}
+
+pub async fn start_mesh(platform: &Platform, index: usize, fingerprint: Fingerprint) -> Mesh {
+    let invitation = create_operator().create_invitation([3; 32]);
+    let config = MeshConfig {
+        credentials: Credentials::enrol(&invitation, create_key_pair(index), "flat"),
+        join_addresses: vec![get_node_address(0)],
+        fingerprint,
+    };
+    Mesh::start(platform, config).await.unwrap()
 }
 
 pub async fn sleep_seconds(duration_s: u64) {
@@ -74,15 +85,9 @@ impl Cluster {
 
     /// Starts or restarts nodes. New ones must start in index order.
     pub async fn start_nodes(&mut self, indexes: impl IntoIterator<Item = usize>) {
-        let invitation = create_operator().create_invitation([3; 32]);
         for index in indexes {
             let platform = self.network.start_node(index);
             let fingerprint = self.fingerprints[index];
-            let mesh_config = MeshConfig {
-                credentials: Credentials::enrol(&invitation, create_key_pair(index), "flat"),
-                join_addresses: vec![get_node_address(0)],
-                fingerprint,
-            };
             let store_config = StoreConfig {
                 fingerprint,
                 budget_bytes: u64::MAX,
@@ -93,7 +98,7 @@ impl Cluster {
                 fixed_neighbors: None,
             };
             let store = Store::open(&platform, store_config).await;
-            let mesh = Mesh::start(&platform, mesh_config).await.unwrap();
+            let mesh = start_mesh(&platform, index, fingerprint).await;
             let neighbors = Neighbors::start(&platform, &mesh, neighbor_config).await;
             let summaries = Summaries::start(&platform, &mesh, &neighbors, &store);
             let node = TestNode {

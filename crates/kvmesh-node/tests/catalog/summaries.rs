@@ -449,3 +449,32 @@ fn known_issue_full_default_cache_on_a_slow_card_is_advertised_within_60_s_of_a_
         (cluster.wait_until(60, || cluster.are_catalogs_current(0..3))).await;
     });
 }
+
+#[test]
+fn box_with_sharing_off_leaves_the_catalogs_until_it_shares_again() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::flat(6), 24).await;
+        let key = cluster.save_blocks(2, 0..1, None).await[0];
+        sleep_seconds(PROMISED_DELAY_S).await;
+        let count_catalogs = |cluster: &Cluster| {
+            let has_key = |index: &usize| cluster.is_in_catalog(*index, 2, &key);
+            (0..6).filter(has_key).count()
+        };
+        assert_eq!(count_catalogs(&cluster), 5);
+
+        let fingerprint = kvmesh_net::mesh::derive_non_sharing_fingerprint(&cluster.get_id(2));
+        let platform = cluster.network.start_node(2);
+        let _mesh = crate::cluster::start_mesh(&platform, 2, fingerprint).await;
+        (cluster.wait_until(PROMISED_DELAY_S, || count_catalogs(&cluster) == 0)).await;
+        assert!(!cluster.list_neighbors(0).contains(&2));
+        sleep_seconds(PROMISED_DELAY_S).await;
+        cluster.network.take_counters();
+        sleep_seconds(300).await;
+        let label = kvmesh_net::transport::Service::Neighbors as usize;
+        assert_eq!(cluster.network.take_counters().labels[label][0].packets, 0);
+
+        cluster.start_nodes([2]).await;
+        (cluster.wait_until(PROMISED_DELAY_S, || count_catalogs(&cluster) == 5)).await;
+        assert_eq!(cluster.list_asymmetric_pairs(), []);
+    });
+}

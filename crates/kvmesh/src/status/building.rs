@@ -579,10 +579,7 @@ fn list_warnings(mesh: &Mesh, members: &[Arc<Member>], boxes: &[BoxStatus]) -> V
         let fingerprints: Vec<_> = trusted_members.map(|member| member.fingerprint).collect();
         let box_count = members
             .iter()
-            .filter(|member| {
-                super::report::is_sharing_member(member)
-                    && !fingerprints.contains(&member.fingerprint)
-            })
+            .filter(|member| member.is_sharing() && !fingerprints.contains(&member.fingerprint))
             .count();
         // A box that is alone with its fingerprint has nobody to fetch from.
         if box_count > 1 {

@@ -15,7 +15,7 @@ use super::building::list_invitation_warnings;
 use super::probe::{ProbeOutcome, ProbeResult};
 use super::problems::{MeshSummary, find_problems};
 use super::quorum::list_quorum_warnings;
-use super::report::{BoxReport, is_sharing_member};
+use super::report::BoxReport;
 use super::waits::WaitSummary;
 use super::{Problem, ProblemKind, Reporter, count_reachable, list_neighbors};
 use crate::config::MeshSettings;
@@ -173,7 +173,7 @@ impl LocalStatus {
                 last_heard_s: peer_status
                     .receive_time
                     .map(|time| time.elapsed().as_secs()),
-                is_sharing: is_sharing_member(member),
+                is_sharing: member.is_sharing(),
                 has_same_fingerprint: member.fingerprint == report.fingerprint,
                 bytes_per_s: neighbor.path.bytes_per_s.min(f64::MAX),
                 round_trip_time_s: neighbor.path.round_trip_time.as_secs_f64(),

@@ -19,5 +19,4 @@ pub mod waits;
 use poller::Poller;
 pub use problems::{Problem, ProblemKind};
 pub use protocol::answer_status_requests;
-pub use report::derive_non_sharing_fingerprint;
 pub use report::{Reporter, count_reachable, list_neighbors};

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::report::{BoxReport, MIN_FLASH_FREE_BYTES, is_sharing_member};
+use super::report::{BoxReport, MIN_FLASH_FREE_BYTES};
 
 /// Neighbor discovery is paced, so having no neighbor is normal just after a start.
 const DISCOVERY_TIME_S: u64 = 60;
@@ -137,7 +137,7 @@ pub struct MeshSummary {
 impl MeshSummary {
     pub fn new(members: &[Arc<Member>]) -> Self {
         let mut fingerprint_counts = BTreeMap::new();
-        for member in members.iter().filter(|member| is_sharing_member(member)) {
+        for member in members.iter().filter(|member| member.is_sharing()) {
             *fingerprint_counts.entry(member.fingerprint).or_default() += 1;
         }
         Self {

@@ -3,10 +3,9 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use kvmesh_core::digest::{Digest, Fingerprint};
-use kvmesh_core::identity::NodeId;
+use kvmesh_core::digest::Fingerprint;
 use kvmesh_engine::StateReuse;
-use kvmesh_net::mesh::{Member, Mesh};
+use kvmesh_net::mesh::Mesh;
 use kvmesh_net::neighbors::Neighbor;
 use kvmesh_node::{Node, NodeStatus};
 use parking_lot::Mutex;
@@ -158,15 +157,6 @@ impl Reporter {
             )),
         }
     }
-}
-
-/// What a box with sharing off declares in the member list. No other box has the same.
-pub fn derive_non_sharing_fingerprint(id: &NodeId) -> Fingerprint {
-    Fingerprint(Digest::compute(&id.0).0)
-}
-
-pub fn is_sharing_member(member: &Member) -> bool {
-    member.fingerprint != derive_non_sharing_fingerprint(&member.id)
 }
 
 /// Returns no neighbors if the box is not enrolled, or does not share.
