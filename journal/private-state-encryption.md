@@ -22,7 +22,7 @@ a live file, and from an ext4 image after `kvmesh reset`, which only deleted fil
 | An upgraded store kept the old salt until its first reset, so the names of new blocks confirmed guesses too | Rename the old blocks: impossible, because a file has no tokens. Mask names with the key: needs a reversible cipher, because the index is rebuilt from names, and every tool that lists blocks would need the key | `LegacyKeys`: the old salt is used only if its key is in a file name at the start, as the block or its parent. It costs a second hash per private key |
 | Migration replaced the file and then overwrote it through an open handle. A crash or error in between freed the plaintext | Rename the plaintext first: the block is missing meanwhile. A hard link: after a crash, it may or may not share the live file's sectors | Commit a copy, overwrite in place, rename. A read that finds an overwritten file uses the copy |
 | After a failed migration, an eviction or a new save freed the plaintext | Read every private file before its removal: megabytes per eviction | The store lists the private files of its start until it has seen each encrypted, and overwrites those first. If that fails, the file stays |
-| A start without private blocks wrote the key again, in case its first sync had failed. An error freed that copy | | Two renames make the directory entry new, without a copy |
+| A start without private blocks wrote the key again, in case its first sync had failed. An error freed that copy | | Two renames made the directory entry new, but [could lose the key](bugs/L51-key-lost-in-its-renames.md). Now a copy is written in place |
 | A damaged key file was replaced without overwriting | | It is overwritten |
 | `state/node`, replaced every 30 minutes, had private key hashes, lengths and use counts | | Encrypted. The last plaintext version is not overwritten, because all before it are in free sectors already. After a downgrade, the statistics start empty |
 

@@ -6,7 +6,7 @@ use std::io;
 use chacha20poly1305::aead::Aead;
 use chacha20poly1305::{KeyInit, XChaCha20Poly1305};
 use kvmesh_core::key::PrivateSalt;
-use kvmesh_platform::{Disk, HeaderOrder, Platform, StateFile};
+use kvmesh_platform::{Disk, HeaderOrder, Platform, StateFile, TEMPORARY_SUFFIX};
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 
@@ -23,11 +23,8 @@ const KEY_FILE: StateFile = StateFile {
     max_read_count: 3,
 };
 
-/// The name of the key between the two renames of [`Cipher::repeat_commit`].
-const RENAMED_KEY_FILE: StateFile = StateFile {
-    path: "keys/private-state.renamed",
-    ..KEY_FILE
-};
+/// Of the files of [`Cipher::commit_copy`]. Release 0.8.0 can leave the key as `private-state.renamed`.
+const COPY_PATH_PREFIX: &str = "keys/private-state.";
 
 #[derive(Serialize, Deserialize)]
 pub struct Cipher {
@@ -42,13 +39,31 @@ pub(crate) fn ignore_missing_file(result: io::Result<()>) -> io::Result<()> {
     }
 }
 
+async fn list_copy_paths(disk: &dyn Disk) -> io::Result<Vec<String>> {
+    let files = disk.list(KEY_DIRECTORY).await?.into_iter();
+    let paths = files.map(|file| format!("{KEY_DIRECTORY}/{}", file.name));
+    let is_copy =
+        |path: &String| path.starts_with(COPY_PATH_PREFIX) && !path.ends_with(TEMPORARY_SUFFIX);
+    Ok(paths.filter(is_copy).collect())
+}
+
+async fn erase_file(disk: &dyn Disk, path: &str) -> io::Result<()> {
+    ignore_missing_file(disk.overwrite_file(path).await)?;
+    ignore_missing_file(disk.remove(path).await)
+}
+
 impl Cipher {
     /// Returns `None` if the key is missing or damaged.
     pub async fn load(disk: &dyn Disk) -> io::Result<Option<Self>> {
-        match KEY_FILE.try_load(disk).await? {
-            Some(cipher) => Ok(Some(cipher)),
-            None => RENAMED_KEY_FILE.try_load(disk).await,
+        if let Some(cipher) = KEY_FILE.try_load(disk).await? {
+            return Ok(Some(cipher));
         }
+        for path in &list_copy_paths(disk).await? {
+            if let Some(cipher) = (StateFile { path, ..KEY_FILE }).try_load(disk).await? {
+                return Ok(Some(cipher));
+            }
+        }
+        Ok(None)
     }
 
     /// A failure can leave the new key in free sectors, but nothing is ever encrypted with that key.
@@ -59,19 +74,38 @@ impl Cipher {
             salt: rng.random(),
         };
         // A damaged file still holds most of the previous key.
-        for file in [KEY_FILE, RENAMED_KEY_FILE] {
-            ignore_missing_file(disk.overwrite_file(file.path).await)?;
-        }
+        ignore_missing_file(disk.overwrite_file(KEY_FILE.path).await)?;
         KEY_FILE.save(disk, &cipher).await?;
         Ok(cipher)
     }
 
-    /// Makes the key's name durable. Its first sync may have failed, which another sync repairs only
-    /// if the name is new. Writing the file again would leave a copy of the key in free sectors.
-    pub(crate) async fn repeat_commit(disk: &dyn Disk) -> io::Result<()> {
-        ignore_missing_file(disk.rename(KEY_FILE.path, RENAMED_KEY_FILE.path).await)?;
-        disk.rename(RENAMED_KEY_FILE.path, KEY_FILE.path).await?;
-        disk.sync_directory(KEY_DIRECTORY).await
+    /// Makes the key durable. Its first sync may have failed, which another sync repairs only for a
+    /// new name. Any existing name may be the only durable one, so it stays until the new one is synced.
+    pub(crate) async fn commit_copy(&self, disk: &dyn Disk) -> io::Result<()> {
+        let earlier_paths = list_copy_paths(disk).await?;
+        let parse_index = |path: &String| path[COPY_PATH_PREFIX.len()..].parse::<u64>().ok();
+        let last_index = earlier_paths.iter().filter_map(parse_index).max();
+        let path = format!(
+            "{COPY_PATH_PREFIX}{}",
+            last_index.unwrap_or(0).wrapping_add(1)
+        );
+        let result = async {
+            // A power cut would leave the content of an unsynced name in free sectors.
+            disk.write(&path, Vec::new(), true).await?;
+            disk.sync_directory(KEY_DIRECTORY).await?;
+            let content = KEY_FILE.encode_content(self);
+            disk.write(&path, vec![content.into()], true).await
+        }
+        .await;
+        let obsolete_paths = match result {
+            Ok(()) => earlier_paths,
+            Err(_) => vec![path],
+        };
+        for path in obsolete_paths {
+            // The next commit or a reset erases a file that stays.
+            _ = erase_file(disk, &path).await;
+        }
+        result
     }
 
     pub(crate) fn get_salt(&self) -> PrivateSalt {

@@ -119,7 +119,7 @@ impl StoreState {
         Ok(cipher.encrypt(&self.platform, plaintext))
     }
 
-    /// A power cut during the renames can lose the key, so one that a saved block uses keeps its name.
+    /// A key that a saved block uses is durable, and needs no copy.
     async fn commit_key(&self, cipher: &Cipher) -> io::Result<()> {
         const MAX_READ_COUNT: usize = 3;
         let (disk, blocks) = (&*self.platform.disk, self.index.lock().list_blocks());
@@ -134,7 +134,7 @@ impl StoreState {
                 return Ok(());
             }
         }
-        Cipher::repeat_commit(disk).await
+        cipher.commit_copy(disk).await
     }
 
     pub async fn decrypt_content(&self, content: &[u8]) -> Result<Vec<u8>, ReadError> {

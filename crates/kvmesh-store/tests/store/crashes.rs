@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use kvmesh_core::trace::Event;
 use kvmesh_sim::run_simulation;
-use kvmesh_store::{BLOCK_DIRECTORY, verify_block_file};
+use kvmesh_store::{BLOCK_DIRECTORY, Cipher, verify_block_file};
 use tokio::time::{sleep, timeout};
 
 use crate::{CONFIG, Host, create_block, list_announced_blocks};
@@ -94,6 +94,35 @@ fn a_cancelled_save_still_completes() {
         assert_eq!(list_announced_blocks(&store), [*block.id()]);
         assert_eq!(store.get_used_bytes(), host.count_file_bytes());
     });
+}
+
+#[test]
+fn failed_encryptions_keep_a_used_key_that_no_saved_block_proves() {
+    for seed in 0..200 {
+        run_simulation(async {
+            let host = Host::new(seed);
+            let mut ciphertexts = Vec::new();
+            for start_index in 0..8 {
+                let store = host.open_store(CONFIG).await;
+                host.set_error_shares(0.0, 0.3);
+                ciphertexts.extend(store.encrypt(b"private").await);
+                host.network.kill_node(0);
+                if start_index % 2 == 1 {
+                    host.disk.lose_power();
+                }
+                host.set_error_shares(0.0, 0.0);
+            }
+            let store = host.open_store(CONFIG).await;
+            store.encrypt(b"private").await.unwrap();
+            let cipher = Cipher::load(&host.disk).await.unwrap().unwrap();
+            for parts in ciphertexts {
+                assert!(cipher.decrypt(&parts.concat()).is_some(), "seed is {seed}");
+            }
+            let mut paths = host.disk.list_paths("keys/");
+            paths.retain(|path| !path.ends_with(".tmp"));
+            assert!(paths.len() <= 2, "paths are {paths:?}");
+        });
+    }
 }
 
 #[test]
