@@ -32,6 +32,6 @@ None but the last was built, so there are no figures to compare.
 ## What remains
 
 - **Boxes that enrol with 0.8.0** publish no versions and keep no copies, so upgrade before replacing a key.
-- **A kept name whose box never returns** has no author to sign it. Every box writes its text to `former-names/` and warns, and `template name` restores the same name.
+- **A kept name whose box never returns** has no author to sign it. Every box writes its text to `former-names/` and warns, and `template name` restores the same name. So it does for [a dead box that was never revoked](bugs/L922-dead-box-name-lost-after-key-change.md).
 - **A dishonest member can keep a name private** (L31), until its resident repeats `template name`. Hashes carry no proof. Ignoring an unproven one would revive a withdrawn name whenever its honest witness runs 0.8.0, which has deleted the signed withdrawal.
   Once no such box remains, witnesses could keep withdrawals among their copies. That was not built.

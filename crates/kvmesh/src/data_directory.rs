@@ -22,7 +22,7 @@ use crate::text_file::read_text_file;
 /// Neighbors and statistics.
 pub(crate) const STATE_DIRECTORY: &str = "state";
 /// The texts that the box had named before a new enrolment.
-pub(crate) const FORMER_NAMES_DIRECTORY: &str = "former-names";
+pub(crate) use kvmesh_net::log::names::FORMER_NAMES_DIRECTORY;
 /// Identifies the current operator if the credentials are damaged or deleted.
 pub(crate) const OPERATOR_PATH: &str = "identity/operator.json";
 const LOCK_FILE_NAME: &str = "kvmesh.lock";

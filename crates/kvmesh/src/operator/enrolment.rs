@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use kvmesh_core::identity::{KeyPair, PublicKey};
-use kvmesh_net::log::names::{FormerName, NamedTemplate, StoredNames};
+use kvmesh_net::log::names::{FormerName, StoredNames, export_template};
 use kvmesh_net::mesh::{Credentials, SEED_MEMBERS_PATH, load_view};
 use kvmesh_platform::os::{OsDisk, open_disk};
 use kvmesh_platform::{Disk, commit_file, read_optional_file};
@@ -284,13 +284,6 @@ async fn export_named_templates(
         );
     }
     Ok(())
-}
-
-/// Returns the path of the text's file.
-async fn export_template(disk: &dyn Disk, template: &NamedTemplate) -> io::Result<String> {
-    let path = format!("{FORMER_NAMES_DIRECTORY}/{}.txt", template.name());
-    commit_file(disk, &path, vec![template.text().to_string().into()]).await?;
-    Ok(path)
 }
 
 /// Returns `None` if no intact file names the box's operator.

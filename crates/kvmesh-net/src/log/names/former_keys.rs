@@ -269,6 +269,25 @@ pub fn is_same_building(
     members: &BTreeMap<NodeId, FormerKeys>,
     verifies_signatures: bool,
 ) -> bool {
+    let (common_count, mesh_sizes) = count_common_boxes(former_ids, members, verifies_signatures);
+    mesh_sizes.iter().all(|size| 2 * common_count > *size)
+}
+
+/// Like [`is_same_building`], but it also holds if most former boxes have failed, or most are new.
+pub fn may_be_same_building(
+    former_ids: &BTreeSet<NodeId>,
+    members: &BTreeMap<NodeId, FormerKeys>,
+) -> bool {
+    let (common_count, mesh_sizes) = count_common_boxes(former_ids, members, false);
+    mesh_sizes.iter().any(|size| 2 * common_count > *size)
+}
+
+/// Also returns the numbers of boxes in `former_ids` and in `members`.
+fn count_common_boxes(
+    former_ids: &BTreeSet<NodeId>,
+    members: &BTreeMap<NodeId, FormerKeys>,
+    verifies_signatures: bool,
+) -> (usize, [usize; 2]) {
     let (mut common_ids, mut replaced_ids) = (BTreeSet::new(), BTreeSet::new());
     for (id, keys) in members {
         let ids = Vec::from_iter(keys.iter_former_ids(*id, verifies_signatures));
@@ -283,7 +302,8 @@ pub fn is_same_building(
     let former_count = (former_ids.iter())
         .filter(|id| is_current(id) || common_ids.contains(*id))
         .count();
-    2 * common_ids.len() > former_count.max(members.keys().filter(is_current).count())
+    let member_count = members.keys().filter(is_current).count();
+    (common_ids.len(), [former_count, member_count])
 }
 
 #[test]

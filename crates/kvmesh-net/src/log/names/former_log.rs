@@ -132,14 +132,15 @@ impl NamingCopy {
         Ok(tags)
     }
 
-    /// Deletes the copies with the authors and tags of `tags`.
-    pub async fn remove_copies(disk: &dyn Disk, tags: &BTreeSet<(NodeId, u32)>) -> io::Result<()> {
-        for path in BTreeSet::from_iter(tags.iter().map(|(author, _)| Self::format_path(*author))) {
-            let mut copies = Self::load_file(disk, &path).await?;
-            copies.retain(|copy| !tags.contains(&(copy.author, copy.tag)));
-            describe_file(&path).save(disk, &copies).await?;
-        }
-        Ok(())
+    /// Deletes the copies with the authors and tags of `tags` from the file at `path`.
+    pub async fn remove_copies(
+        disk: &dyn Disk,
+        path: &str,
+        tags: &BTreeSet<(NodeId, u32)>,
+    ) -> io::Result<()> {
+        let mut copies = Self::load_file(disk, path).await?;
+        copies.retain(|copy| !tags.contains(&(copy.author, copy.tag)));
+        describe_file(path).save(disk, &copies).await
     }
 
     async fn list_paths(disk: &dyn Disk) -> io::Result<Vec<String>> {

@@ -2,7 +2,9 @@
 
 mod budget;
 mod commands;
+mod copies;
 mod enrolment;
+mod export;
 mod former_keys;
 mod former_log;
 mod former_name;
@@ -20,6 +22,7 @@ use parking_lot::Mutex;
 pub(super) use self::budget::ReceiverBudget;
 pub use self::commands::{NamingError, SavedCommand};
 pub use self::enrolment::StoredNames;
+pub use self::export::{FORMER_NAMES_DIRECTORY, export_template};
 pub use self::former_keys::FormerKeys;
 pub use self::former_name::FormerName;
 pub use self::listing::{ListedName, SelectedName, TextUnavailable};

@@ -9,21 +9,20 @@ use bytes::Bytes;
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::legacy::names::hash_naming;
-use kvmesh_log::names::{NamedTemplate, has_tagged_entry, is_name_removed, list_author_namings};
+use kvmesh_log::names::{NamedTemplate, is_name_removed, list_author_namings};
 use kvmesh_log::sync::{FormerNamingRequest, MAX_CHUNK_BYTES, Request};
 use kvmesh_log::{Entry, Key, MAX_BLOB_BYTES, MAX_ENTRY_BYTES, NameHash};
 use kvmesh_platform::retry_until_success;
 use rand::seq::SliceRandom;
 use tokio::time::{sleep, timeout};
 
+use super::copies::COPY_LIFETIME;
 use super::former_keys::is_same_building;
 use super::former_log::{NamingCopy, OwnLog};
 use super::{FormerKeySource, FormerKeys, FormerName, Names};
 use crate::log::Log;
 use crate::transport::Responder;
 
-/// The uptime after which a box deletes its copies, and stops asking for those of others.
-const COPY_LIFETIME: Duration = Duration::from_secs(30 * 24 * 3600);
 /// A box that has moved before a naming lacks it, so several are asked.
 const MIN_ASKED_PEER_COUNT: usize = 8;
 const MIN_POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -66,36 +65,10 @@ impl Names {
             return;
         }
         let keys = retry_until_success("read the former keys", || FormerKeys::load(disk)).await;
-        let recoveries = (logs.into_iter()).map(|log| self.ask_peers(log, &keys, &key_source));
+        let recoveries = (logs.iter()).map(|log| self.ask_peers(log.clone(), &keys, &key_source));
         let recover_all = futures::future::join_all(Vec::from_iter(recoveries));
-        let tasks = futures::future::join(recover_all, self.delete_returned_copies(&key_source));
-        _ = futures::join!(timeout(COPY_LIFETIME, tasks), sleep(COPY_LIFETIME));
-        retry_until_success("delete the former names", || NamingCopy::remove_files(disk)).await;
-    }
-
-    /// Deletes each copy once its author has signed or withdrawn it in this mesh. Otherwise its text
-    /// would outlast a withdrawal.
-    async fn delete_returned_copies(&self, key_source: &FormerKeySource) {
-        let disk = &*self.platform().disk;
-        let list_tags = || NamingCopy::list_tags(disk);
-        let mut tags = retry_until_success("list the former names", list_tags).await;
-        while !tags.is_empty() {
-            sleep(MAX_POLL_INTERVAL).await;
-            let mut returned_tags = BTreeSet::new();
-            for (id, keys) in key_source() {
-                let is_returned = |(author, tag): &&(NodeId, u32)| {
-                    (self.log()).read(|register| has_tagged_entry(register, id, *tag))
-                        && keys.proves_former_id(id, *author)
-                };
-                for &(author, _) in keys.get_signatures() {
-                    let author_tags = tags.range((author, 0)..=(author, u32::MAX));
-                    returned_tags.extend(author_tags.filter(is_returned));
-                }
-            }
-            let remove_copies = || NamingCopy::remove_copies(disk, &returned_tags);
-            retry_until_success("delete a former name", remove_copies).await;
-            tags.retain(|tag| !returned_tags.contains(tag));
-        }
+        let maintain_copies = self.maintain_copies(&logs, &key_source);
+        _ = futures::join!(timeout(COPY_LIFETIME, recover_all), maintain_copies);
     }
 
     /// Asks the boxes of the mesh of `log` as they join, once they are most of this one.

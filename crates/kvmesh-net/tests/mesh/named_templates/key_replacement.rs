@@ -204,6 +204,34 @@ fn copy_is_deleted_once_its_name_has_returned() {
 }
 
 #[test]
+fn name_of_a_box_that_misses_the_closure_is_exported_until_it_returns() {
+    run_simulation(async {
+        let mut building = Building::start().await;
+        let returned_name = name_text(&building.cluster.meshes[1], "recipes", "soup").await;
+        let name = name_text(building.get_author(), "recipes", "cake").await;
+        building.cluster.network.kill_node(AUTHOR);
+        building.move_boxes(0..AUTHOR).await;
+        building.assert_names(&[&returned_name]).await;
+        let disk = building.cluster.network.get_disk(2);
+        assert!(disk.list_paths("former-names/").is_empty());
+
+        let operator = Operator::new(KeyPair::from_seed([9; 32]));
+        let mesh = &building.cluster.meshes[0];
+        let view = operator.read_members(mesh).await.unwrap();
+        let closure = operator.sign_invitation_closure(&view, building.new_invitation.id());
+        mesh.confirm_change(&closure.unwrap(), None).await.unwrap();
+        sleep_seconds(5).await;
+        let expected_file = (format!("former-names/{name}.txt"), "cake".into());
+        assert_eq!(disk.copy_files("former-names/"), [expected_file]);
+
+        (building.enrol_box(AUTHOR, &operator.create_invitation([4; 32]))).await;
+        sleep_seconds(600).await;
+        assert!(is_listed(&building.cluster.meshes[2], &name));
+        assert!(disk.list_paths("former-names/").is_empty());
+    });
+}
+
+#[test]
 fn only_its_author_gets_a_copy() {
     run_simulation(async {
         let mut building = Building::start().await;
