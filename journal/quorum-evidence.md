@@ -51,7 +51,7 @@ This section first claimed that none of these has a fix, because each bad histor
   The model finds the history in `known_limit_handover_by_two_members_of_three_survives_a_restored_card`, and none without the restored card.
 - **A former set after a recovery (W404).** A recovery writes nothing to a quorum of the old set. If those boxes then reach no box that knows of it, they see what they would see after a power cut in which the other boxes stay off.
   The argument holds only for such an isolated set. With working links, a member learns of the recovery unless both boxes that it asks have missed it or are silent, and [asks them before it counts for a non-member](bugs/W872-former-set-read-by-non-member.md). A member that was only paused, and has been asked since its start, does not ask again for others.
-- **A confirmation on revoked boxes (L26, L873).** A computer that reaches only the former set cannot detect the recovery, and one that was used before it prints no notice. But the edit need not be lost: members could accept entries with the operator's signature from revoked boxes. That was not tried.
+- **A confirmation on revoked boxes (L26, L873).** A computer that reaches only the former set cannot detect the recovery, and one that was used before it prints no notice. The edit is no longer lost, because [the members pull it](bugs/L26-confirmed-by-revoked-boxes.md#members-pull-the-edit).
 - **The first set (W871)** can miss a resident's change that three other boxes have confirmed. Those need only be off, and the change arrives when they return. Confirming no name without a set would close this, at the cost named under Options. That was not tried.
 - **A set of one** on an old card cannot tell that the building has grown, if its join addresses are its own. This holds, unless a single box is never current.
 

@@ -137,7 +137,17 @@ impl Gateway {
         &self,
         inventory: &mut SiteInventory,
     ) -> Option<EncodedChange> {
-        let (log, may_send_texts) = (self.mesh.log(), self.may_send_texts(false).await);
+        let may_send_texts = self.may_send_texts(false).await;
+        self.collect_entries(inventory, may_send_texts).await
+    }
+
+    /// Like [`Self::collect_batch`], for a caller that decides whether the peer gets texts.
+    pub(super) async fn collect_entries(
+        &self,
+        inventory: &mut SiteInventory,
+        may_send_texts: bool,
+    ) -> Option<EncodedChange> {
+        let log = self.mesh.log();
         let mut items = log.read(|register| {
             let has_entry = |id: &_| inventory.ids.contains(id);
             register.list_missing_entries(has_entry, |blob| inventory.missing_blobs.contains(blob))

@@ -13,14 +13,14 @@ use tokio::time::timeout;
 
 use super::Gateway;
 use crate::operator::{ChangeError, EncodedChange, Receipt, ReceiptSubject, Request};
-use crate::transport::Service;
+use crate::transport::{Service, Stream, TransportError};
 
 pub(super) const MAX_REQUEST_BYTES: usize = 1 << 20;
 /// Above the snapshot of a full zone.
 const MAX_RESPONSE_BYTES: usize = 16 << 20;
 pub(super) const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 pub(super) const STALL_TIMEOUT: Duration = Duration::from_secs(12);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
+pub(super) const CONNECT_TIMEOUT: Duration = Duration::from_secs(6);
 /// Of one call, and of one exchange. A command's HTTP request has the same.
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -39,6 +39,27 @@ pub(super) enum Message {
     SignReceipt(ReceiptSubject),
 }
 
+/// Sends `message` on the stream that `open` yields. Returns the outer error without a response.
+pub(super) async fn call_on_stream<T: DeserializeOwned>(
+    open: impl Future<Output = Result<Stream, TransportError>>,
+    message: &Message,
+    max_response_bytes: usize,
+) -> Result<Result<T, ChangeError>, ChangeError> {
+    let exchange_frames = async {
+        let mut stream = open.await?;
+        stream.write_frame(encode(message).into()).await?;
+        loop {
+            match stream.read_frame(max_response_bytes, STALL_TIMEOUT).await? {
+                Some(frame) if frame.is_empty() => {}
+                frame => return Ok(decode(&frame.unwrap_or_default())?),
+            }
+        }
+    };
+    let result: Result<_, Box<dyn std::error::Error + Send + Sync>> =
+        (timeout(CALL_TIMEOUT, exchange_frames).await).unwrap_or_else(|error| Err(error.into()));
+    result.map_err(|error| ChangeError::Failed(format!("a gateway did not answer: {error}")))
+}
+
 impl Gateway {
     /// Returns the outer error if `peer` has not answered.
     pub(super) async fn try_call_peer<T: DeserializeOwned>(
@@ -46,23 +67,10 @@ impl Gateway {
         peer: NodeId,
         message: &Message,
     ) -> Result<Result<T, ChangeError>, ChangeError> {
-        let exchange_frames = async {
-            let transport = self.mesh.transport();
-            let _exemption = transport.create_breaker_exemption();
-            let open = transport.open_stream(peer, Service::Gateway, CONNECT_TIMEOUT);
-            let mut stream = open.await?;
-            stream.write_frame(encode(message).into()).await?;
-            loop {
-                match stream.read_frame(MAX_RESPONSE_BYTES, STALL_TIMEOUT).await? {
-                    Some(frame) if frame.is_empty() => {}
-                    frame => return Ok(decode(&frame.unwrap_or_default())?),
-                }
-            }
-        };
-        let result: Result<_, Box<dyn std::error::Error + Send + Sync>> =
-            (timeout(CALL_TIMEOUT, exchange_frames).await)
-                .unwrap_or_else(|error| Err(error.into()));
-        result.map_err(|error| ChangeError::Failed(format!("a gateway did not answer: {error}")))
+        let transport = self.mesh.transport();
+        let _exemption = transport.create_breaker_exemption();
+        let open = transport.open_stream(peer, Service::Gateway, CONNECT_TIMEOUT);
+        call_on_stream(open, message, MAX_RESPONSE_BYTES).await
     }
 
     /// `peer` is a member of this zone, or this box.

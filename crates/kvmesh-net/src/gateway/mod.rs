@@ -2,6 +2,7 @@
 //! log, and forward the requests of the operator's commands. See journal/zones.md.
 
 mod exchange;
+mod former_members;
 mod forwarding;
 mod messages;
 mod peers;
@@ -21,6 +22,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::mesh::Mesh;
 use crate::operator::{ChangeTarget, Request};
+pub(crate) use former_members::FormerMembers;
 pub(crate) use peers::ZoneBoundary;
 
 const STATUS_QUEUE_CAPACITY: usize = 16;

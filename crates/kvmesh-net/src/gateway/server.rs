@@ -65,6 +65,11 @@ impl Gateway {
                 encode(&Ok::<_, ChangeError>((!is_equal).then_some(inventory)))
             }
             Message::Store(change) => encode(&self.store_change(change).await),
+            // A member asks only a box that it has excluded. The stream has passed the gate.
+            Message::Fetch(mut inventory) if self.mesh.get_member(&peer).is_some() => {
+                let batch = self.collect_entries(&mut inventory, true).await;
+                encode(&Ok::<_, ChangeError>(batch))
+            }
             Message::Fetch(mut inventory) => encode(&match self.authorize_gateway(&peer).await {
                 Ok(()) => Ok(self.collect_batch(&mut inventory).await),
                 Err(error) => self.collect_removal(&peer).map(Some).ok_or(error),

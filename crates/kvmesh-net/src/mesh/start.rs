@@ -79,6 +79,8 @@ impl Mesh {
         platform.spawn(mesh.log().clone().follow_templates(notify));
         mesh.inner.start_tasks();
         mesh.gateway().start(platform);
+        let former_members = mesh.lock_state().former_members.clone();
+        platform.spawn((mesh.gateway()).pull_from_former_members(former_members, platform.clone()));
         let key_source = mesh.clone();
         let collect_former_keys = Arc::new(move || key_source.collect_former_keys());
         mesh.log().refresh_members();

@@ -25,7 +25,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
 use super::broadcast::state::BroadcastState;
-use crate::gateway::ZoneBoundary;
+use crate::gateway::{FormerMembers, ZoneBoundary};
 use crate::log::CurrencyMonitor;
 
 /// A box has lost its links if one fails and none was heard from for this long.
@@ -97,6 +97,7 @@ pub struct State {
     pub unlisted_peers: BTreeMap<NodeId, PublicKey>,
     /// The last peers whose certificate is of an invitation that was closed without them.
     pub excluded_peers: VecDeque<NodeId>,
+    pub former_members: Arc<FormerMembers>,
     deferred_records: VecDeque<Arc<Record>>,
     pub admission: Admission,
     pub broadcast: BroadcastState,
@@ -143,6 +144,7 @@ impl State {
             unlinked_peers: BTreeSet::new(),
             unlisted_peers: BTreeMap::new(),
             excluded_peers: VecDeque::new(),
+            former_members: Arc::default(),
             deferred_records: VecDeque::new(),
             admission: Admission::default(),
             broadcast: BroadcastState::default(),

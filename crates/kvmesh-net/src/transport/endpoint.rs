@@ -132,14 +132,15 @@ impl QuicEndpoint {
         let _ = self.packet_sender.try_send((source, payload));
     }
 
-    /// The caller has established that `peer` is a member, and applies the timeout.
+    /// The caller has established that `peer` may get `credential`, and applies the timeout.
     pub async fn open_stream(
         &self,
         peer: NodeId,
         address: SocketAddr,
         service: Service,
+        credential: Bytes,
     ) -> Result<Stream, BoxedError> {
-        let entry = self.get_connection(peer, address).await?;
+        let entry = self.get_connection(peer, address, credential).await?;
         let (send_stream, receive_stream) = entry.connection.open_bi().await?;
         Ok(Stream::new(
             entry,
@@ -153,6 +154,7 @@ impl QuicEndpoint {
         &self,
         peer: NodeId,
         address: SocketAddr,
+        credential: Bytes,
     ) -> Result<Arc<PooledConnection>, BoxedError> {
         let _guard = self.connect_locks.lock_key(peer).await;
         if let Some(entry) = self.pool.find_outgoing(&peer) {
@@ -174,11 +176,7 @@ impl QuicEndpoint {
             return Err(format!("the box at {address} has the ID {actual_peer:?}").into());
         }
         // Dropping the stream finishes it.
-        connection
-            .open_uni()
-            .await?
-            .write_chunk(self.directory.get_credential())
-            .await?;
+        connection.open_uni().await?.write_chunk(credential).await?;
         Ok(self.pool.insert(peer, connection))
     }
 

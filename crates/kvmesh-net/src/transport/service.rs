@@ -102,6 +102,9 @@ pub trait PeerDirectory: Send + Sync {
     /// Whether `peer` is a member, by the member list or by `credential` (which may be empty).
     fn authorize_peer(&self, peer: &NodeId, credential: &[u8]) -> bool;
 
+    /// Follows an authentic handshake from `source` that [`Self::authorize_peer`] has refused.
+    fn record_refusal(&self, _peer: &NodeId, _credential: &[u8], _source: SocketAddr) {}
+
     /// A one-way message of [`Service::Records`], of at most `capacity_bytes`, that the response to
     /// the handshake of `peer` carries if `peer` does not list this box.
     fn create_introduction(&self, _peer: &NodeId, _capacity_bytes: usize) -> Option<Vec<u8>> {

@@ -8,6 +8,7 @@ mod confirmed_changes;
 mod damaged_members;
 mod delivery;
 mod dishonest_member;
+mod former_members;
 mod freshness;
 mod join_addresses;
 mod log_sync;

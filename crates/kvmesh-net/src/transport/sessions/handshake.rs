@@ -235,6 +235,7 @@ impl SessionTable {
         payload: HandshakePayload,
     ) -> Option<Received> {
         if !self.directory.authorize_peer(&peer, &payload.credential) {
+            (self.directory).record_refusal(&peer, &payload.credential, source);
             return None;
         }
         let Some(version) = self.versions.negotiate(payload.versions) else {
