@@ -34,7 +34,6 @@ The figures are those of 0.8.0, and were not measured again.
 | L401 | During the upgrade from 0.7.0, old and new boxes cannot communicate, and each side confirms its own edits. Any entry of 0.8.0 outranks an imported record, so a later edit that the old side confirmed is flagged and not in effect after the merge |
 | L270 | Remainder. The one-time review of closures of 0.6.0 or earlier permanently expels an honest box that is off, if neither the operator's computer nor nine tenths of the members have its record |
 | L39 | Remainder. An edit that blank cards confirm is not in effect after the merge if the computer's clock is behind the building's last edit. It stays stored and flagged |
-| L51 | Remainder. If no saved private block is readable before the first encryption, the key file is still renamed away and back. A power loss then can lose the key and every saved private block, on a file system without atomic renames |
 | W403 | Boxes that are cut off together and hear each other, such as a zone without its cable or one side of a partition, insert a replaced text with `is_template_current: true` for as long as the cut lasts. A single cut-off box does so for up to 30 or 50 s |
 | W405 | If an edit's entry spreads and its text is lost with its holders, requests for that template wait 60 s and get a 503, for four minutes (remainder of P89). The box then inserts the previous text, marked as not current |
 | W68 | Remainder, untraced. Among 600 members of which most are off, a reconnected box lacks a confirmed edit after the promised 30 s |
