@@ -24,10 +24,11 @@ A question of its own would have broken the guide's sessions. No command can det
 
 The edit has the operator's signature, so it need not be lost. A former member does not know of its exclusion, and keeps sending handshakes. A member that refuses one notes its address,
 opens a stream to it later, and pulls the entries that it lacks with the gateways' `Compare` and `Fetch` (`gateway/former_members.rs`).
+That alone passed the simulated test and failed both scripts, whose boxes are killed before they have saved any member. So a member also pulls from a former member that it finds at a join address.
 
 - **What it accepts:** templates, their notes, client profiles and rollouts, and no entry that could take effect without its text. A set would give the former members their seats back, and their revocations or closures could exclude the members.
   The computer that signed those sends them again with its next change. Names have no operator's signature.
-- **What the former member learns:** that the member runs, and which of its own entries the member lacked. It gets no session, certificate, digest or entry.
+- **What the former member learns:** that the member runs, and which of its own entries the member lacked. It gets no session, digest or entry. Only at a join address does it get the member's certificate, with its label, like any box there.
 - **What a stolen box gains:** it can deliver an edit late that the operator has sent only to it. Any later edit outranks that one.
 - **When:** only for an expelled box, or once three boxes are revoked, because fewer confirm nothing alone. Other meshes send no new packet.
 
@@ -38,9 +39,9 @@ opens a stream to it later, and pulls the entries that it lacks with the gateway
 | List only the newest entries | A removal of a name has the time 0, and a clock can be wrong |
 | Only quorum members pull | The former members may list none of them |
 
-**Cost.** While such a box runs, a zone starts at most about one pull per 5 s: a QUIC handshake and a digest, and once per member a list of 16 bytes per entry. A longer log lengthens that interval.
+**Cost.** While such a box runs, a zone starts about one pull per 5 s, and one per 15 s for each join address: a QUIC handshake and a digest, and once per member a list of 16 bytes per entry. A longer log lengthens that interval.
 In six simulations of three members after a partition of ten minutes, the edit arrived 11 to 34 s after the reconnection. An earlier version waited for three expelled boxes, and took 45 s, 74 s and over 90 s. A former member retries a link every 90 s.
 
-**Tests.** `edit_that_former_members_have_confirmed_reaches_the_members`, `former_members_get_no_entry_and_change_no_membership`, and both scripts.
+**Tests.** `edit_that_former_members_have_confirmed_reaches_the_members`, `former_members_at_a_join_address_need_not_list_any_member`, `former_members_get_no_entry_and_change_no_membership`, and both scripts.
 
-**Limits.** The edit stays on the former members until one of them runs a release after 0.8.0, reaches a member that it lists, and has passed its own gate. A model's files are not pulled, so `rollout status` reports them as missing, and `rollout model` must be repeated.
+**Limits.** The edit stays on the former members until one of them runs a release after 0.8.0, reaches a member that it lists or is at a join address, and has passed its own gate. A model's files are not pulled, so `rollout status` reports them as missing, and `rollout model` must be repeated.

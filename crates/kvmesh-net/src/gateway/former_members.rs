@@ -1,6 +1,6 @@
 //! Pulls the operator's edits that only revoked or expelled boxes have confirmed.
 //!
-//! Such a box gets no session, no credential, and only IDs that it has listed itself.
+//! Such a box gets no session, and only IDs that it has listed itself.
 //! See journal/bugs/L26-confirmed-by-revoked-boxes.md.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,10 +15,11 @@ use kvmesh_log::{BlobRef, Change, Entry, EntryId, Key};
 use kvmesh_platform::Platform;
 use parking_lot::Mutex;
 use rand::RngExt;
+use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{Instant, timeout_at};
 
 use super::Gateway;
 use super::messages::{CONNECT_TIMEOUT, MAX_REQUEST_BYTES, Message, call_on_stream};
@@ -33,11 +34,15 @@ const MAX_DELAY_PER_ENTRY: Duration = Duration::from_millis(12);
 #[derive(Clone, Copy)]
 struct FormerMember {
     address: SocketAddr,
+    /// Any box there gets this box's credential, as in a join. It need not list this box.
+    is_at_join_address: bool,
+    /// Whether it is pulled from without a delay, because the join address's rechecks are paced.
+    is_due: bool,
     /// Of its last inventory that was pulled completely.
     pulled_digest: Digest,
 }
 
-/// The former members that have contacted this box, each until a pull from it fails.
+/// The former members that this box has found running, each until a pull from it fails.
 #[derive(Default)]
 pub struct FormerMembers {
     peers: Mutex<BTreeMap<NodeId, FormerMember>>,
@@ -45,16 +50,36 @@ pub struct FormerMembers {
 }
 
 impl FormerMembers {
-    pub fn insert_peer(&self, id: NodeId, address: SocketAddr) {
+    pub fn insert_peer(&self, id: NodeId, address: SocketAddr, is_at_join_address: bool) {
         let mut peers = self.peers.lock();
-        if peers.len() < MAX_PEER_COUNT || peers.contains_key(&id) {
-            let pulled_digest = peers.get(&id).map(|peer| peer.pulled_digest);
+        if peers.len() < MAX_PEER_COUNT || peers.contains_key(&id) || is_at_join_address {
+            let known = peers.get(&id).filter(|known| known.address == address);
             let peer = FormerMember {
                 address,
-                pulled_digest: pulled_digest.unwrap_or_default(),
+                is_at_join_address: is_at_join_address
+                    || known.is_some_and(|known| known.is_at_join_address),
+                is_due: is_at_join_address || known.is_some_and(|known| known.is_due),
+                pulled_digest: known.map(|known| known.pulled_digest).unwrap_or_default(),
             };
             peers.insert(id, peer);
             self.arrival.notify_one();
+        }
+    }
+
+    /// Returns a peer that is due, or a random one after `deadline`.
+    async fn wait_for_turn(
+        &self,
+        deadline: Instant,
+        rng: &mut StdRng,
+    ) -> Option<(NodeId, FormerMember)> {
+        loop {
+            if let Some((id, peer)) = self.peers.lock().iter_mut().find(|(_, peer)| peer.is_due) {
+                peer.is_due = false;
+                return Some((*id, *peer));
+            }
+            if timeout_at(deadline, self.arrival.notified()).await.is_err() {
+                return self.peers.lock().clone().into_iter().choose(rng);
+            }
         }
     }
 }
@@ -81,8 +106,8 @@ impl Gateway {
             let entry_count = self.create_inventory().ids.len() as u32;
             let max_delay = (MAX_DELAY_PER_MEMBER + MAX_DELAY_PER_ENTRY * entry_count)
                 * self.mesh.get_members().len().max(1) as u32;
-            sleep(max_delay.mul_f64(rng.random())).await;
-            let Some((id, peer)) = peers.lock().clone().into_iter().choose(&mut rng) else {
+            let deadline = Instant::now() + max_delay.mul_f64(rng.random());
+            let Some((id, peer)) = former_members.wait_for_turn(deadline, &mut rng).await else {
                 continue;
             };
             // A closure may have admitted it again.
@@ -172,7 +197,12 @@ impl Gateway {
         message: &Message,
     ) -> Result<T, ChangeError> {
         let transport = self.mesh.transport();
-        let open = transport.open_stream_to_former_member(id, peer.address, CONNECT_TIMEOUT);
+        let open = transport.open_stream_to_former_member(
+            id,
+            peer.address,
+            peer.is_at_join_address,
+            CONNECT_TIMEOUT,
+        );
         call_on_stream(open, message, MAX_REQUEST_BYTES).await?
     }
 }

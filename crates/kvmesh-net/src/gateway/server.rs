@@ -65,8 +65,8 @@ impl Gateway {
                 encode(&Ok::<_, ChangeError>((!is_equal).then_some(inventory)))
             }
             Message::Store(change) => encode(&self.store_change(change).await),
-            // A member asks only a box that it has excluded. The stream has passed the gate.
-            Message::Fetch(mut inventory) if self.mesh.get_member(&peer).is_some() => {
+            // A box of this zone asks only one that it has excluded. The stream has passed the gate.
+            Message::Fetch(mut inventory) if !self.state.is_foreign_peer(&peer) => {
                 let batch = self.collect_entries(&mut inventory, true).await;
                 encode(&Ok::<_, ChangeError>(batch))
             }

@@ -9,7 +9,6 @@ use kvmesh_control::protocol::{Request, encode_message};
 use kvmesh_control::reconcile::{Message, select_direct_peers};
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
-use kvmesh_log::quorum::MIN_COPY_COUNT;
 use kvmesh_log::sync::{Link, Offer};
 use kvmesh_platform::timing::advance_deadline;
 use kvmesh_records::{
@@ -69,16 +68,14 @@ impl PeerDirectory for Mutex<State> {
     fn record_refusal(&self, peer: &NodeId, credential: &[u8], source: SocketAddr) {
         let state = self.lock();
         let operator = &state.own_records.credentials.operator;
-        let may_have_edits = if state.records.is_revoked(peer) {
-            // Fewer confirm no change without a member or an expelled box.
-            state.records.iter_revoked_ids().count() >= MIN_COPY_COUNT
-        } else {
-            state.excluded_peers.contains(peer)
-                && decode::<Certificate>(credential)
-                    .is_ok_and(|certificate| certificate.is_valid(operator, peer))
+        let has_certificate = || {
+            decode::<Certificate>(credential)
+                .is_ok_and(|certificate| certificate.is_valid(operator, peer))
         };
-        if may_have_edits {
-            state.former_members.insert_peer(*peer, source);
+        if state.may_have_unshared_edits(peer)
+            && (state.records.is_revoked(peer) || has_certificate())
+        {
+            state.former_members.insert_peer(*peer, source, false);
         }
     }
 

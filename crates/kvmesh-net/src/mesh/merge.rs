@@ -139,7 +139,13 @@ impl Joiner {
         };
         if peer == self.replica.local_id {
             self.own_join_addresses.lock().insert(address);
-        } else if self.replica.get_member(&peer).is_none() && !is_excluded() {
+        } else if is_excluded() {
+            let state = self.replica.lock_state();
+            if state.may_have_unshared_edits(&peer) && !state.records.members().contains_key(&peer)
+            {
+                state.former_members.insert_peer(peer, address, true);
+            }
+        } else if self.replica.get_member(&peer).is_none() {
             if (self
                 .comparer
                 .sync_with_peer(peer, SetKind::Roster, RetryPolicy::NORMAL)

@@ -7,17 +7,26 @@ use crate::cluster::{Cluster, has_template_text, run_with_seeds, sleep_seconds};
 const FORMER_INDICES: [usize; 3] = [0, 1, 2];
 
 /// Returns a cluster whose former quorum runs in a partition, and has missed a recovery by the boxes
-/// 3 to 5 and its own exclusion.
-async fn start_former_quorum(seed: u64, is_expelled: bool) -> Cluster {
+/// 3 to 5 and its own exclusion. Without `lists_members`, it has also lost their records.
+async fn start_former_quorum(seed: u64, is_expelled: bool, lists_members: bool) -> Cluster {
     let config = LinkConfig {
         seed,
         ..LinkConfig::flat(6)
     };
     let mut cluster = Cluster::start(config, 3).await;
     cluster.publish_template(0, "old").await.unwrap();
+    sleep_seconds(30).await;
+    let backups = FORMER_INDICES.map(|index| cluster.network.get_disk(index).copy_files(""));
     cluster.start_boxes(&[3, 4, 5]).await;
     sleep_seconds(60).await;
     cluster.kill_boxes(&FORMER_INDICES);
+    for (index, backup) in backups.into_iter().enumerate().filter(|_| !lists_members) {
+        let disk = cluster.network.get_disk(index);
+        disk.delete_files("");
+        for (path, content) in backup {
+            disk.set_file(&path, content);
+        }
+    }
     let (operator, mesh) = (&cluster.operator, &cluster.meshes[3]);
     operator.recover_quorum(mesh).await.unwrap();
     if is_expelled {
@@ -38,19 +47,33 @@ async fn start_former_quorum(seed: u64, is_expelled: bool) -> Cluster {
 fn edit_that_former_members_have_confirmed_reaches_the_members() {
     for is_expelled in [false, true] {
         run_with_seeds(async |seed| {
-            let cluster = start_former_quorum(seed, is_expelled).await;
+            let cluster = start_former_quorum(seed, is_expelled, true).await;
             // More than the history keeps the texts of.
             for number in 0..12 {
                 let text = format!("text {number}");
                 cluster.publish_template(0, &text).await.unwrap();
             }
             sleep_seconds(600).await;
+            // No former member is then at a join address. They retry a failed link every 90 s.
+            cluster.kill_boxes(&[0]);
             cluster.network.apply_fault(&LinkFault::Heal);
-            // The former members retry a failed link every 90 s.
             (cluster.wait_until(3..6, 150, |mesh| has_template_text(mesh, "text 11"))).await;
-            // The former members can also confirm an edit while they reach the members.
-            cluster.publish_template(1, "newest").await.unwrap();
-            (cluster.wait_until(3..6, 60, |mesh| has_template_text(mesh, "newest"))).await;
+        });
+    }
+}
+
+#[test]
+fn former_members_at_a_join_address_need_not_list_any_member() {
+    for is_expelled in [false, true] {
+        run_with_seeds(async |seed| {
+            let cluster = start_former_quorum(seed, is_expelled, false).await;
+            cluster.publish_template(0, "new").await.unwrap();
+            sleep_seconds(600).await;
+            cluster.network.apply_fault(&LinkFault::Heal);
+            (cluster.wait_until(3..6, 60, |mesh| has_template_text(mesh, "new"))).await;
+            // They can also confirm an edit while they reach the members.
+            cluster.publish_template(1, "newer").await.unwrap();
+            (cluster.wait_until(3..6, 60, |mesh| has_template_text(mesh, "newer"))).await;
         });
     }
 }
@@ -58,7 +81,7 @@ fn edit_that_former_members_have_confirmed_reaches_the_members() {
 #[test]
 fn former_members_get_no_entry_and_change_no_membership() {
     run_with_seeds(async |seed| {
-        let cluster = start_former_quorum(seed, false).await;
+        let cluster = start_former_quorum(seed, false, true).await;
         let former_mesh = &cluster.meshes[0];
         cluster.revoke_box(0, 5).await;
         cluster.operator.recover_quorum(former_mesh).await.unwrap();
