@@ -22,7 +22,7 @@ Both trackers have no I/O. `currency/histories.rs` checks the first after every 
 
 - **A timer** (`4d253ca6`, reverted) waited 58 s for a first entry. No timer tells blank cards from a new building, and the longer reads failed five simulated tests. Those pass with rule 1, which changes no packet before the first set.
 - **A majority of the listed members without a set** fails for blank cards, which list only each other.
-- **Confirming no name without a set** would leave residents without names until the operator's first command.
+- **Confirming no name without a set** was first rejected, on the wrong guess that it leaves residents without names. It is now [the rule](bugs/W871-first-set-misses-withdrawal.md).
 - **A set in every test cluster** would have removed the tests' coverage of buildings without one. Only the tests that failed changed.
 - **Replacing a dead member of three before each change** would keep such changes confirmed, but every edit would then take the handover's risk below. Only `quorum update`, a closure and a revocation take it. The guide's test showed that a closure must, because it admits the successor of a dead box.
 - **Two more boxes in every read** would also cover the non-members that return with a former set. It was not built, because 600 readers would discover paths to them after a power cut. The members [ask for them](bugs/W872-former-set-read-by-non-member.md) instead.
@@ -52,7 +52,7 @@ This section first claimed that none of these has a fix, because each bad histor
 - **A former set after a recovery (W404).** A recovery writes nothing to a quorum of the old set. If those boxes then reach no box that knows of it, they see what they would see after a power cut in which the other boxes stay off.
   The argument holds only for such an isolated set. With working links, a member learns of the recovery unless both boxes that it asks have missed it or are silent, and [asks them before it counts for a non-member](bugs/W872-former-set-read-by-non-member.md). A member that was only paused, and has been asked since its start, does not ask again for others.
 - **A confirmation on revoked boxes (L26, L873).** A computer that reaches only the former set cannot detect the recovery, and one that was used before it prints no notice. The edit is no longer lost, because [the members pull it](bugs/L26-confirmed-by-revoked-boxes.md#members-pull-the-edit).
-- **The first set (W871)** can miss a resident's change that three other boxes have confirmed. Those need only be off, and the change arrives when they return. Confirming no name without a set would close this, at the cost named under Options. That was not tried.
+- **The first set (W871)** can miss a resident's change that three other boxes have saved, so such a change is [no longer confirmed](bugs/W871-first-set-misses-withdrawal.md).
 - **A set of one** on an old card cannot tell that the building has grown, if its join addresses are its own. This holds, unless a single box is never current.
 
 ## Only all three make a box current

@@ -1,12 +1,19 @@
-# W871: The first quorum set misses a confirmed withdrawal, and its members are current
+# W871: The first quorum set missed a confirmed withdrawal, and its members were current
 
-**Open.** An independent test found it, and `tests/reproductions/quorum/first_set_misses_withdrawal.py` shows it. Line numbers are those of the tested commit.
+**Found** by an independent test, `quorum/first_set_misses_withdrawal`. Three of six boxes confirmed a withdrawal and stopped. The other three started, became the first set, and inserted the withdrawn text as current.
 
-- **Kind:** wrong answer. It is what remains of W536, and journal/quorum-evidence.md names it as a limit behind a partition. Boxes that are off suffice.
-- **Promise:** LG13 and LG25.
-- **Steps:** Six boxes have no set. While three are off, the others confirm a withdrawal, and then stop. The first three start, and the operator runs `quorum update`.
-- **Expected:** a withdrawal that is not confirmed, a 404, or `is_template_current: false`.
-- **Got:** both commands exit with 0, and all three boxes insert the withdrawn text as current.
-- **Repeated:** 3 of 3 runs, and 1 of 1 with 0.8.0. In the control one box with the withdrawal stays on, and all answer with 404.
-- **Cause:** any three copies confirm a resident's change without a set (crates/kvmesh-log/src/quorum/tracker.rs:161), and any three boxes can become the first set (`update_set`, crates/kvmesh-net/src/operator/reconfiguration.rs).
-- **Remedy:** confirm no name or withdrawal without a set. It would still be saved and spread, with exit status 3, as in a building of two. Or require all but two listed boxes for the first set, which covers only listed boxes.
+**Cause.** Without a set, any three copies confirmed a resident's change, and any three boxes could become the first set.
+
+**Fix.** Without a set, no name or withdrawal is confirmed (`QuorumTracker::check_named_set`). The box still saves it on three boxes, and it spreads. The command then exits with 3 at once, and names `kvmesh quorum update`.
+A box without a set is not current either, so nothing is promised before the first set.
+
+| Option | Why not |
+| --- | --- |
+| Confirm on all listed boxes but one | A box on an old card, or in a mesh that is still forming, lists too few. Among 600 boxes, some are always off |
+| Require all listed boxes but two for the first set | The same, and it would block the operator's first command |
+
+**Cost.** Until the first closure, change or `quorum update`, a building of any size reports names as unconfirmed, as one of two boxes already did. The guide's installation ends with a closure. `kvmesh-lab up` names no set.
+
+**Limit.** A box of 0.8.0 still confirms without a set, and so did every box before its upgrade.
+
+**Test.** `withdrawal_with_three_copies_is_confirmed_only_with_a_set`.

@@ -1,6 +1,7 @@
 //! Decides when one read or write has reached its quorum.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use kvmesh_core::identity::NodeId;
 use serde::{Deserialize, Serialize};
@@ -38,15 +39,34 @@ pub struct Membership {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("only {reached_count} of the {required_count} required {} responded", match silent_members[..] { [] => "boxes", _ => "quorum members" })]
 pub struct NoQuorum {
     pub reached_count: usize,
+    /// 0 if no number of boxes suffices, because no set is named.
     pub required_count: usize,
     /// Those of the set that lacks its quorum. Empty if any further box would help.
     pub silent_members: Vec<NodeId>,
 }
 
+impl fmt::Display for NoQuorum {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (reached_count, required_count) = (self.reached_count, self.required_count);
+        let responders = match self.silent_members[..] {
+            _ if self.is_without_set() => return formatter.write_str("this box knows no quorum"),
+            [] => "boxes",
+            _ => "quorum members",
+        };
+        write!(
+            formatter,
+            "only {reached_count} of the {required_count} required {responders} responded"
+        )
+    }
+}
+
 impl NoQuorum {
+    pub fn is_without_set(&self) -> bool {
+        self.required_count == 0
+    }
+
     /// Whether the members that have responded suffice to replace the silent ones.
     pub fn permits_handover(&self) -> bool {
         self.reached_count >= compute_handover_size(self.reached_count + self.silent_members.len())
@@ -157,14 +177,11 @@ impl QuorumTracker {
     }
 
     /// Call after a resident's write has its quorum. The operator's next step names a set, but here
-    /// only the box's own member list would tell that fewer than three boxes are the whole mesh.
-    pub fn check_copies_without_set(&self) -> Result<(), NoQuorum> {
-        if self.active.is_named() || self.responses.len() >= MIN_COPY_COUNT {
-            return Ok(());
-        }
-        Err(NoQuorum {
+    /// any three other boxes could later become the first set.
+    pub fn check_named_set(&self) -> Result<(), NoQuorum> {
+        self.active.is_named().then_some(()).ok_or(NoQuorum {
             reached_count: self.responses.len(),
-            required_count: MIN_COPY_COUNT,
+            required_count: 0,
             silent_members: Vec::new(),
         })
     }

@@ -93,7 +93,7 @@ impl Log {
     pub async fn confirm(&self, ids: &[EntryId]) -> Result<(), NoQuorum> {
         let options = QuorumOptions::new(Goal::Write, QUORUM_TIMEOUT);
         let quorum = self.reach_quorum(options, |peer| self.store_and_merge(peer, ids));
-        quorum.await?.tracker.check_copies_without_set()
+        quorum.await?.tracker.check_named_set()
     }
 
     /// Because the merge follows the store, either it discovers a proposed set, or the handover to

@@ -140,15 +140,10 @@ impl Mesh {
             "`kvmesh quorum recover`"
         };
         match silent {
-            _ if error.required_count == MIN_COPY_COUNT
-                && self.get_members().len() < MIN_COPY_COUNT
-                && !self.log().get_active_sets().is_named() =>
-            {
-                format!(
-                    "{error}, and this box knows no quorum. In a new building, repeat the command after the operator's \
-                     `kvmesh quorum update`; otherwise once this box has reached the others"
-                )
-            }
+            _ if error.is_without_set() => format!(
+                "{error}. In a new building, repeat the command after the operator's `kvmesh quorum update`; \
+                 otherwise once this box has reached the others"
+            ),
             boxes if boxes.is_empty() => format!(
                 "{error}{exclusion}; `kvmesh status --building` lists the boxes that are down. Repeat the command once they are running"
             ),
