@@ -21,7 +21,9 @@ MARKUP = "<img src=x onerror=alert(1)> `code` </p> 💡\n"
 @pytest.fixture(scope="module")
 def nodes(tmp_path_factory: pytest.TempPathFactory) -> Iterator[list[Node]]:
     options = ["--nodes", "4", "--link-mbps", "50", "--prefill-tokens-per-s", "200"]
-    with run_mesh(BINARY_DIRECTORY, tmp_path_factory.mktemp("mesh"), *options, model_path=None) as started_nodes:
+    output_directory = tmp_path_factory.mktemp("mesh")
+    with run_mesh(BINARY_DIRECTORY, output_directory, *options, model_path=None) as started_nodes:
+        started_nodes[0].run_operator_command(output_directory, "quorum", "update")
         yield started_nodes
 
 

@@ -138,6 +138,7 @@ def count_listing_nodes(scenario: Scenario, name: str) -> int:
 def run_naming_scenario(scenario: Scenario) -> None:
     """A confirmed name and its confirmed withdrawal survive their author's disk. Equal titles keep their own texts."""
     node_count = len(scenario.nodes)
+    scenario.operator.repeat_until_confirmed("quorum", "update")
     for index, action in enumerate(["wipe", "restore", "wipe", "restore", "kill"]):
         node, text = scenario.nodes[index], create_text(scenario.rng, 600)
         path = scenario.mesh.key_path.with_name("recipes.txt")

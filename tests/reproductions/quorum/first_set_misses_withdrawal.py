@@ -15,7 +15,10 @@ TEXTS = {"withdrawn": "The door code is 1111."}
 def run_scenario(options):
     with Mesh(6, is_closed=False) as mesh:
         absent_boxes, holders = mesh.nodes[:3], mesh.nodes[3:]
-        name = mesh.name_template(holders[0], "notes", TEXTS["withdrawn"])
+        naming = mesh.run_change(holders[0], "template", "name", mesh.write_text(TEXTS["withdrawn"]), "--name", "notes")
+        if naming["status"] != 3:
+            mesh.require_success(naming)
+        [name] = [model for model in holders[0].list_models() if model.startswith("notes:")]
         wait_until(lambda: all(name in node.list_models() for node in mesh.nodes), "all boxes have the name")
         time.sleep(2)
         run_parallel(lambda node: node.stop_process(), absent_boxes)

@@ -44,22 +44,23 @@ async fn find_text(mesh: &Mesh, name: &str) -> Option<String> {
 
 async fn try_name_text(mesh: &Mesh, title: &str, text: &str) -> Result<NamedTemplate, NamingError> {
     let names = mesh.names();
-    names.name_template(title, text, get_client_time_ms()).await
+    let result = names.name_template(title, text, get_client_time_ms()).await;
+    accept_missing_copies(mesh, result.map(drop))?;
+    Ok(NamedTemplate::new(title, text).unwrap())
 }
 
 async fn name_text(mesh: &Mesh, title: &str, text: &str) -> String {
-    let result = try_name_text(mesh, title, text).await.map(drop);
-    accept_missing_copies(mesh, result).unwrap();
-    NamedTemplate::new(title, text).unwrap().name().to_owned()
+    let template = try_name_text(mesh, title, text).await.unwrap();
+    template.name().to_owned()
 }
 
-/// Without a set, a mesh of fewer than three boxes saves a command on all, and cannot confirm it.
+/// Without a set, a mesh saves a command on three boxes or on all, and cannot confirm it.
 fn accept_missing_copies(mesh: &Mesh, result: Result<(), NamingError>) -> Result<(), NamingError> {
     let box_count = mesh.get_members().len();
-    let lacks_copies = box_count < 3 && mesh.log().get_active_sets().sets.is_empty();
+    let lacks_set = mesh.log().get_active_sets().sets.is_empty();
     match result {
         Err(NamingError::Unconfirmed(error))
-            if lacks_copies && error.reached_count == box_count =>
+            if lacks_set && error.reached_count >= box_count.min(3) =>
         {
             Ok(())
         }

@@ -59,7 +59,8 @@ fn check_sparse_groups(box_count: usize, seed: u64) {
                 .await
                 .unwrap();
             let ids: Vec<_> = change.entries.iter().map(|entry| entry.id()).collect();
-            mesh.log().confirm(&ids).await.is_ok()
+            let result = mesh.log().confirm(&ids).await;
+            result.is_err_and(|error| error.is_without_set() && error.reached_count >= 3)
         };
         let results = join_all(indices.chunks(TRIAL_BOX_COUNT).map(confirm_edit)).await;
         sleep_until(reconnection_time).await;

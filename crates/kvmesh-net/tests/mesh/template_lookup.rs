@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kvmesh_log::currency::Currency;
+use kvmesh_net::log::names::NamedTemplate;
 use kvmesh_net::mesh::Mesh;
 use kvmesh_sim::{LinkConfig, ReadFault, run_simulation};
 use tokio::time::{Instant, timeout};
 
 use crate::cluster::{Cluster, has_template_text, run_with_seeds, sleep_seconds};
 use crate::requests::{Response, expect_current_text, request_model};
+use crate::without_set::assert_saved_without_set;
 
 async fn assert_lookups_succeed(
     cluster: &Cluster,
@@ -39,11 +41,9 @@ fn request_finds_a_first_name_and_publication_in_a_large_mesh() {
         let text: String = (0..40)
             .map(|part| blake3::hash(&[part]).to_string())
             .collect();
-        let template = cluster.meshes[0]
-            .names()
-            .name_template("recipes", &text, 0)
-            .await
-            .unwrap();
+        let names = cluster.meshes[0].names();
+        assert_saved_without_set(names.name_template("recipes", &text, 0).await);
+        let template = NamedTemplate::new("recipes", &text).unwrap();
         assert_lookups_succeed(&cluster, template.name(), |mesh| {
             !mesh.names().list_names().is_empty()
         })

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kvmesh_log::currency::Currency;
-use kvmesh_net::log::names::NamingError;
+use kvmesh_net::log::names::{NamedTemplate, NamingError};
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 
 use crate::cluster::{Cluster, run_with_seeds, sleep_seconds};
@@ -18,6 +18,14 @@ async fn start_cluster(seed: u64, box_count: usize) -> Cluster {
     let cluster = Cluster::start(config, box_count).await;
     sleep_seconds(60).await;
     cluster
+}
+
+/// Asserts that three boxes have saved a command, which only a set could confirm.
+#[track_caller]
+pub fn assert_saved_without_set<T: std::fmt::Debug>(result: Result<T, NamingError>) {
+    let is_saved = matches!(&result, Err(NamingError::Unconfirmed(error))
+        if error.is_without_set() && error.reached_count >= 3);
+    assert!(is_saved, "result is {result:?}");
 }
 
 #[test]
@@ -45,10 +53,11 @@ fn restarted_boxes_that_missed_a_withdrawal_without_a_set_are_not_current() {
     run_with_seeds(async |seed| {
         let mut cluster = start_cluster(seed, 7).await;
         let names = cluster.meshes[6].names().clone();
-        let template = names.name_template("key", "text", 1).await.unwrap();
+        let template = NamedTemplate::new("key", "text").unwrap();
+        assert_saved_without_set(names.name_template("key", "text", 1).await);
         sleep_seconds(10).await;
         (cluster.network).apply_fault(&LinkFault::Partition(vec![4, 5, 6]));
-        names.withdraw_template(template.name(), 2).await.unwrap();
+        assert_saved_without_set(names.withdraw_template(template.name(), 2).await);
         cluster.start_boxes(&[0, 1, 2, 3]).await;
         for mesh in &cluster.meshes[..4] {
             let response = request_model(mesh, template.name()).await;
@@ -89,6 +98,27 @@ fn name_with_fewer_than_three_copies_is_confirmed_only_with_a_set() {
             mesh.names().name_template("soup", "text", 2).await.unwrap();
         });
     }
+}
+
+/// Bug W871. The first set could consist of the three boxes that are off.
+#[test]
+fn withdrawal_with_three_copies_is_confirmed_only_with_a_set() {
+    run_simulation(async {
+        let cluster = start_cluster(1, 6).await;
+        let names = cluster.meshes[0].names().clone();
+        let name = NamedTemplate::new("key", "text").unwrap().name().to_owned();
+        _ = names.name_template("key", "text", 1).await;
+        sleep_seconds(10).await;
+        cluster.kill_boxes(&[3, 4, 5]);
+        let result = names.withdraw_template(&name, 2).await;
+        let Err(NamingError::Unconfirmed(error)) = result else {
+            panic!("result is {result:?}");
+        };
+        let message = cluster.meshes[0].describe_missing_quorum(&error);
+        assert!(message.contains("kvmesh quorum update"), "{message}");
+        cluster.name_quorum_set().await;
+        names.withdraw_template(&name, 3).await.unwrap();
+    });
 }
 
 #[test]

@@ -23,6 +23,7 @@ use kvmesh_engine::{
     PromptError, Role, Sampling, Snapshot, StateCopy, Tokenizer,
 };
 use kvmesh_log::templates::TemplateEdit;
+use kvmesh_net::log::names::NamingError;
 use kvmesh_net::mesh::{Credentials, MemberTopic, Mesh, MeshConfig, Operator, Urgency};
 use kvmesh_net::neighbors::NeighborConfig;
 use kvmesh_node::{CompletionEvent, CompletionRequest, Node, NodeConfig, Policy, TokenSources};
@@ -334,6 +335,15 @@ impl TestMesh {
             .submit_change(&revocation.encoded)
             .await)
             .unwrap();
+    }
+
+    /// Names `text` as "title". Without a quorum set, three boxes save it, and none confirms it.
+    pub async fn name_text(&self, index: usize, text: &str) {
+        let mesh = self.get_mesh(index);
+        match mesh.names().name_template("title", text, 0).await {
+            Err(NamingError::Unconfirmed(error)) if error.is_without_set() => {}
+            result => _ = result.unwrap(),
+        }
     }
 
     /// Publishes through node 0.

@@ -190,12 +190,9 @@ fn record_observable_times(name: &'static str, probe: Probe, policy: Policy) -> 
                     assert!(answer.sources.fetched_tokens > 0, "{answer:?}");
                 }
                 Probe::RecordWrite => {
-                    let naming = mesh
-                        .get_mesh(1)
-                        .names()
-                        .name_template("title", "a named text", 0);
+                    let naming = mesh.name_text(1, "a named text");
                     let publication = mesh.publish_template("house", "a published text");
-                    futures::join!(naming, publication).0.unwrap();
+                    futures::join!(naming, publication);
                 }
                 _ => {}
             }

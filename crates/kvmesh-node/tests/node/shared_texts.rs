@@ -149,11 +149,7 @@ fn named_text_of_a_neighbor_is_not_listed_as_marked_here() {
     run_simulation(async {
         let mesh = TestMesh::start(3, Settings::default()).await;
         let text = create_text("word", 300) + "end";
-        mesh.get_mesh(0)
-            .names()
-            .name_template("title", &text, 0)
-            .await
-            .unwrap();
+        mesh.name_text(0, &text).await;
         sleep_seconds(60).await;
         for index in [0, 1] {
             mesh.ask(index, create_marked_request(&text)).await;

@@ -8,6 +8,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::harness::*;
+use crate::named_templates::{name_text_as, run_resident_command};
 
 /// Returns a new operator's public key, and the path of its invitation.
 fn create_operator_with_invitation(test_box: &TestBox, name: &str) -> (Value, String) {
@@ -265,11 +266,8 @@ fn key_replacement_keeps_a_name_through_a_reset_and_revives_no_ended_one() {
     for test_box in [&office_box, &author_box] {
         test_box.wait_for_members(4);
     }
-    let [kept_name, removed_name] = ["kept", "removed"].map(|topic| {
-        let path = author_box.write_file(topic, topic);
-        let result = author_box.run_json_command(&["template", "name", "--yes", &path]);
-        result["name"].as_str().unwrap().to_owned()
-    });
+    let [kept_name, removed_name] =
+        ["kept", "removed"].map(|topic| name_text_as(&author_box, topic, topic));
     author_box.stop_process(Signal::TERM);
     let key_option = office_box.write_operator_key();
     office_box.run_json_command(&["template", "remove", &removed_name, "--yes", &key_option]);
@@ -304,7 +302,7 @@ fn key_replacement_keeps_a_name_through_a_reset_and_revives_no_ended_one() {
     wait_for_publications();
     assert_eq!(list_names(), [&*kept_name]);
 
-    author_box.run_json_command(&["template", "withdraw", &kept_name]);
+    run_resident_command(&author_box, &["template", "withdraw", &kept_name]);
     wait_until("the name is withdrawn", || {
         list_names().is_empty().then_some(())
     });
@@ -347,9 +345,7 @@ fn backup_that_takes_a_new_key_before_a_sync_revives_no_withdrawn_name() {
 }
 
 fn name_recipes(test_box: &TestBox) -> String {
-    let path = test_box.write_file("recipes", "Suggest recipes.");
-    let result = test_box.run_json_command(&["template", "name", "--yes", &path]);
-    result["name"].as_str().unwrap().to_owned()
+    name_text_as(test_box, "recipes", "Suggest recipes.")
 }
 
 fn wait_for_name(test_box: &TestBox, name: &str) {

@@ -6,6 +6,7 @@ use std::time::UNIX_EPOCH;
 
 use futures::executor::block_on;
 use kvmesh_core::key::Scope;
+use kvmesh_net::log::names::NamedTemplate;
 use kvmesh_net::operator::fetch_snapshot;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -15,9 +16,26 @@ use crate::harness::{CHAT_PATH, TestBox, create_chat_request, create_text, wait_
 const NAMING_PATH: &str = "/admin/named-templates";
 
 pub fn name_text(test_box: &TestBox, text: &str) -> String {
-    let path = test_box.write_file("recipes.txt", text);
-    let result = test_box.run_json_command(&["template", "name", &path, "--yes"]);
-    result["name"].as_str().unwrap().to_owned()
+    name_text_as(test_box, "recipes", text)
+}
+
+pub fn name_text_as(test_box: &TestBox, title: &str, text: &str) -> String {
+    let path = test_box.write_file(&format!("{title}.txt"), text);
+    match run_resident_command(test_box, &["template", "name", &path, "--yes"]) {
+        Some(result) => result["name"].as_str().unwrap().to_owned(),
+        None => NamedTemplate::new(title, text).unwrap().name().to_owned(),
+    }
+}
+
+/// Returns `None` if three boxes, or all, have saved the change, and know no set that could confirm it.
+pub fn run_resident_command(test_box: &TestBox, arguments: &[&str]) -> Option<serde_json::Value> {
+    let output = (test_box.create_command(arguments).arg("--json").output()).unwrap();
+    let stderr = String::from_utf8_lossy(&output.stderr);
+    if output.status.code() == Some(3) && stderr.contains("this box knows no quorum") {
+        return None;
+    }
+    assert!(output.status.success(), "{stderr}");
+    Some(serde_json::from_slice(&output.stdout).unwrap())
 }
 
 pub fn wait_for_entries(test_box: &TestBox, expected_count: usize) {

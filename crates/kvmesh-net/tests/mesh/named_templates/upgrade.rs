@@ -178,7 +178,7 @@ fn pending_commands_are_imported_once_and_a_backup_undoes_no_later_withdrawal() 
         assert_texts_after_heal(&cluster, &["cake", "soup"]).await;
         assert_eq!(disk.list_paths("records/pending").len(), 0);
         let withdrawal = cluster.meshes[0].names().withdraw_template(&names[0], 0);
-        withdrawal.await.unwrap();
+        accept_missing_copies(&cluster.meshes[0], withdrawal.await).unwrap();
         restore_isolated_box(&mut cluster, &files).await;
         assert_texts_after_heal(&cluster, &["cake"]).await;
     });
