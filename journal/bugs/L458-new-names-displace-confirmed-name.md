@@ -9,6 +9,9 @@ So nothing displaces a stored name of the roster, and only the roster's names di
 
 **Cost.** Beyond 24 MiB, replicas can store different texts. Their entries and digests stay equal. A box of 0.8.0 keeps the old order.
 
-**Limit.** A name outside the roster or its author's limits yields if the roster's names alone fill the space. That takes 380 boxes of the roster that each name 64 KiB without seeing the others.
+**Second fix.** A name outside the roster or its author's limits still yielded once 380 boxes of the roster filled the space. A displaced text that a replica has now stays in a second space of 24 MiB, which no download fills.
+Ranking stored texts first was rejected, because the boxes of an open invitation could then keep out every name of the roster. The texts can take 48 MiB of flash, and a blank card fetches no displaced text.
 
-**Test.** `new_authors_displace_no_name_that_is_stored_or_of_the_roster`.
+**Limit.** The second space fills only with texts that the first has held. Over 24 MiB of them need boxes of the roster that push their own stored names beyond their limits, and the authors who store the most then yield first.
+
+**Tests.** `new_authors_displace_no_name_that_is_stored_or_of_the_roster` and `roster_that_fills_the_space_displaces_no_stored_name`.

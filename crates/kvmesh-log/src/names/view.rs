@@ -42,7 +42,7 @@ pub fn list_author_namings(register: &Register, author: NodeId) -> Vec<&Arc<Entr
 
 /// Returns the namings whose texts this replica stores. If they exceed the space, those of the roster
 /// that are within their author's limits come first, then those whose texts it has, and then those of
-/// the authors who store the least. So only the roster's names can displace one, and none of its own.
+/// the authors who store the least. A displaced text that it has stays in a second space of that size.
 pub fn list_namings(register: &Register) -> Vec<&Arc<Entry>> {
     let closures = roster::list_closures(register);
     let mut ranked_namings = Vec::new();
@@ -72,16 +72,23 @@ pub fn list_namings(register: &Register) -> Vec<&Arc<Entry>> {
         }
     }
     ranked_namings.sort_by_key(|(rank, _)| *rank);
-    let (mut total_bytes, mut counted_blobs) = (0, BTreeSet::new());
-    let namings = ranked_namings.into_iter().map(|(_, entry)| entry);
+    let (mut total_bytes, mut displaced_bytes, mut listed_blobs) = (0, 0, BTreeSet::new());
+    let mut namings = Vec::new();
+    for ((Reverse((_, is_stored)), _), entry) in ranked_namings {
+        // Anyone can refer to a stored text, which must not count twice.
+        let is_new = !listed_blobs.contains(&entry.blob());
+        let size_bytes = usize::from(is_new) * get_text_bytes(entry) + NAME_OVERHEAD_BYTES;
+        total_bytes += size_bytes;
+        if total_bytes > MAX_LISTED_TOTAL_BYTES {
+            if !is_stored || !is_new || displaced_bytes + size_bytes > MAX_LISTED_TOTAL_BYTES {
+                continue;
+            }
+            displaced_bytes += size_bytes;
+        }
+        listed_blobs.insert(entry.blob());
+        namings.push(entry);
+    }
     namings
-        .take_while(|entry| {
-            // Anyone can refer to a stored text, which must not count twice.
-            let is_new = counted_blobs.insert(entry.blob());
-            total_bytes += usize::from(is_new) * get_text_bytes(entry) + NAME_OVERHEAD_BYTES;
-            total_bytes <= MAX_LISTED_TOTAL_BYTES
-        })
-        .collect()
 }
 
 /// Whether any author offers `name`, even beyond the space of [`list_namings`].

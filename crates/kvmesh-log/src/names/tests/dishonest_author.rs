@@ -152,6 +152,26 @@ fn new_authors_displace_no_name_that_is_stored_or_of_the_roster() {
 }
 
 #[test]
+fn roster_that_fills_the_space_displaces_no_stored_name() {
+    let text = "a".repeat(30_000);
+    let mut card = Card::new(1);
+    card.name_text(&text).unwrap();
+    let mut register = card.register;
+    register.set_stored_blobs(register.list_required_blobs());
+    add_new_authors(&mut register, 20_000);
+    let mut authors = register.list_authors();
+    authors.retain(|author| *author != card.key_pair.public_key());
+    let ids = authors.iter().map(Into::into);
+    let closure = crate::roster::sign_closure(&create_key_pair(0), get_operator(), ids);
+    register.extend([closure.unwrap()]);
+    for _ in 0..2 {
+        assert!(is_named(&register, &text));
+        assert!(sum_blob_bytes(&register) <= (24 << 20) + 31_000);
+        register.set_stored_blobs(register.list_required_blobs());
+    }
+}
+
+#[test]
 fn blob_cannot_give_a_name_another_text() {
     let name = create_template("soup").name().to_owned();
     let other_title_name = name.replace("recipes", "<b>");
