@@ -6,8 +6,6 @@ Most have no test that is expected to fail. [bugs/](bugs/) has a file for those 
 
 | ID | Remainder |
 | --- | --- |
-| L458 | A name outside the roster, or over its author's limits, still yields once about 380 boxes of the roster fill the space |
-| L31 | After a key replacement, a dishonest member can keep a name private. A kept name whose box never returns is only exported |
 | W743 | Another computer's failed edit still beats a repeated publication, if the repeating computer signed that version itself |
 | P110 | Two unconfirmed stagings of a new name survive its first publication |
 | W78 | If a started box's read takes over 1.8 s, a request for the default model name omits a template of that name, flagged as not current |
@@ -31,9 +29,6 @@ The figures are those of 0.8.0, and were not measured again.
 
 | ID | Bug |
 | --- | --- |
-| L401 | During the upgrade from 0.7.0, old and new boxes cannot communicate, and each side confirms its own edits. Any entry of 0.8.0 outranks an imported record, so a later edit that the old side confirmed is flagged and not in effect after the merge |
-| L270 | Remainder. The one-time review of closures of 0.6.0 or earlier permanently expels an honest box that is off, if neither the operator's computer nor nine tenths of the members have its record |
-| L39 | Remainder. An edit that blank cards confirm is not in effect after the merge if the computer's clock is behind the building's last edit. It stays stored and flagged |
 | W403 | Boxes that are cut off together and hear each other, such as a zone without its cable or one side of a partition, insert a replaced text with `is_template_current: true` for as long as the cut lasts. A single cut-off box does so for up to 30 or 50 s |
 | W405 | If an edit's entry spreads and its text is lost with its holders, requests for that template wait 60 s and get a 503, for four minutes (remainder of P89). The box then inserts the previous text, marked as not current |
 | W68 | Remainder, untraced. Among 600 members of which most are off, a reconnected box lacks a confirmed edit after the promised 30 s |
@@ -51,7 +46,6 @@ The figures are those of 0.8.0, and were not measured again.
 | S416 | An enrolled box that knows the office box's API key can pass for it in a command's TLS proof |
 | S135 | Remainder. A box that lacks the template reports its use at the first token, whose time depends on the household's tools. The threat model says that nothing shows them |
 | S417 | With `mesh.sharing=false`, the time of a rollout's restart depends on running answers, hidden only statistically. The threat model says that such a box sends nothing that depends on a prompt |
-| L52 | Remainder. If the second step of `revoke` fails, the list of kept names stays open, and a box that missed the revocation passes on new names of the revoked box until the next `revoke` or `invite --close` |
 | S3 | Remainder, removed from the README. A relabeled box that 0.6.0 or earlier expelled, and that returns before the first command reaches nine in ten members, is a member again until it is revoked |
 | S29 | Remainder. A recorded handshake can be replayed once after each restart of its receiver, which interrupts a session, counts a use again, or outdates a catalog for 80 s |
 | S50 | Remainder. A prepared card that boots again before it is copied gives all copies one SSH host key, which any resident can read |

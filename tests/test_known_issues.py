@@ -19,6 +19,11 @@ from bench.harness.lab_mesh import MODEL_PATH
 CASE_DIRECTORY = Path(__file__).parent / "known_issues"
 # These have `should_panic`, and run with the other Rust tests.
 RUST_TESTS = {
+    "L31": "known_issue_name_returns_although_a_member_claims_its_withdrawal",
+    "L39": "known_issue_edit_on_blank_cards_is_in_effect_although_its_clock_is_behind",
+    "L52": "known_issue_interrupted_revocation_admits_no_further_name",
+    "L270": "known_issue_review_of_old_closures_keeps_a_box_that_nobody_lists",
+    "L401": "known_issue_last_edit_is_in_effect_although_boxes_of_0_7_0_have_confirmed_it",
     "P6": "known_issue_full_default_cache_on_a_slow_card_is_advertised_within_60_s_of_a_power_cut",
     "P102": "known_issue_transfer_fills_a_fast_link_that_reorders_packets",
     "P53": "known_issue_first_delta_leaves_a_box_that_begins_to_lose_90_percent_in_a_large_mesh",

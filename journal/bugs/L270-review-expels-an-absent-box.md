@@ -22,3 +22,14 @@ A review that expels nobody asks no further box.
 **Limit.** If neither the computer nor nine tenths of the known members have any record of an honest box, nothing tells it from an expelled one, as S3 shows. It then needs a new invitation.
 
 **Test.** `review_of_old_closures_keeps_a_box_that_three_boxes_lack`. Before the fix, the mesh of five ended with four members.
+
+## Open: a box that nobody lists
+
+Take a building of 0.6.0 with two closures, and a box X that the first admits. X is off, and neither the operator's computer nor any box that responds has its record.
+
+1. X is honest, and the other cards are older than its join.
+2. X was relabeled with the second invitation, whose closure expelled it. 0.6.0 then deleted its record everywhere.
+
+[The operator's records are equal](S3-expelled-box-returns.md), so are all inputs of the review, and X presents the same certificate when it returns. Admitting it in 1 admits it in 2, which undoes a confirmed expulsion.
+Postponing the review while any admitted box is unlisted is the same choice, because in 2 it never ends. The review expels, since the operator can undo that: X joins with a new invitation, and its names are then in its `former-names/`.
+The expected failure is `known_issue_review_of_old_closures_keeps_a_box_that_nobody_lists`.

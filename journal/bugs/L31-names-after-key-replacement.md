@@ -22,3 +22,16 @@ A box that enrols with 0.6.0 or earlier, or with damaged credentials, signs noth
 `reset` erased the pending names, so they are in `records/`. An author that was off published a name that the operator had removed, so each box also publishes hashes of the removed names.
 And a backup that enrolled again published a withdrawn name, so a name stays private once another member has its author's former ID.
 A dishonest member can therefore prevent the automatic return of a name. [L40](L40-names-on-old-backups.md) covers a backup that enrols before it has synchronized.
+
+## Open: a dishonest member can keep a name private
+
+Take an author whose card has a name, and one member that publishes the hash of its withdrawal. No other member has evidence.
+
+1. The card is a backup. The author has withdrawn the name, and of the boxes that had that, only this member has returned. It enrolled with 0.8.0, which deletes the signed withdrawal and keeps the hash.
+2. No withdrawal exists, and the member lies.
+
+The hash needs no key, so the author's inputs are equal. It must not publish in 1, because a published text cannot be recalled, and so it does not in 2. The text stays on its box, and `template name` publishes it under the same name.
+This holds only while cards that enrolled with 0.8.0 count. Later enrolments could keep the signed withdrawals and serve them as proofs, but a liar would then claim to be of 0.8.0. That was not built.
+The expected failure is `known_issue_name_returns_although_a_member_claims_its_withdrawal`.
+
+A name whose box never returns is [exported on every box](L922-dead-box-name-lost-after-key-change.md), and not signed again: only an author can withdraw a name, so a box that signed it by itself would publish a text in its resident's name without consent.

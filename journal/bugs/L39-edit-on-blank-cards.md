@@ -40,3 +40,14 @@ and the other stays stored and flagged. The version number can therefore decreas
 The expected failure required the guide's own first publication to fail, which no design can meet. Its replacement keeps the scenario, merges the two meshes, and asserts the text in effect:
 `first_edit_on_a_blank_card_is_in_effect_after_the_merge_with_the_building`. `later_edit_on_blank_cards_is_in_effect_beside_a_longer_history` checks the entries alone.
 The marker records and the lists of seen revisions are no longer signed.
+
+## Open: a clock that is behind
+
+Take the building's last edit A, with the time 200, and the blank cards' edit C, with the time 100. Neither computer has seen the other's entry.
+
+1. Both clocks are right. A is the later edit, and must be in effect.
+2. C was made later, on a computer whose clock is behind. C must be in effect.
+
+Both histories sign the same bytes. Boxes have no battery-backed clock, and can be off for any time between an edit and the merge, so their uptimes order nothing. The merge therefore has equal inputs, and one history gets the earlier edit.
+Raising a computer's time to the latest that it has seen does not help, because this one has seen none. Refusing C is [impossible too](L45-copied-key-skips-guard.md). C stays stored and flagged, and `rollback --to` puts it into effect.
+The expected failure is `known_issue_edit_on_blank_cards_is_in_effect_although_its_clock_is_behind`.

@@ -26,3 +26,16 @@ The same model found a removed name in use on a resumed box, whose read had brou
 
 **Cost.** A second confirmation, and two permanent entries for each box. If the second step fails, the command exits with 3, and the next `revoke` or `invite --close` closes the list.
 Until then, a box that has missed the revocation can pass on further names.
+
+## Open: an interrupted revocation admits further names
+
+Take the revocation of the box X, whose command is killed after its first step, and a member M that has the revocation. A box that lacks it then offers M a naming of X.
+
+1. X had the naming confirmed before the revocation, on a write quorum without M or the operator's box. This is the first attempt's loss, so M must keep it.
+2. X signed it after the revocation, with the same bytes: its time and version are X's own choice.
+
+M's inputs are equal, so it keeps the naming in 2 as well. Only a read of the quorum after the revocation's confirmation tells them apart, and that is the second step. A box cannot take it over:
+boxes read at different times, so they would keep different names, and none can sign a list that binds the others. Signatures of the confirming quorum in each naming would work, but no existing name has them, and 0.8.0 refuses such an entry.
+Ending all names in the first step, and restoring them in the second, turns the same interruption into a loss.
+
+Nothing is lost: the command exits with 3 if it can, repeating it closes the list, and `template remove` ends such a name. The expected failure is `known_issue_interrupted_revocation_admits_no_further_name`.

@@ -271,6 +271,18 @@ fn losing_edit_stays_stored_and_flagged_until_an_edit_has_seen_it() {
     }
 }
 
+/// Bug L39. The edit "c" is the last, but its computer's clock is behind.
+#[test]
+#[should_panic(expected = "the last edit is not in effect")]
+fn known_issue_edit_on_blank_cards_is_in_effect_although_its_clock_is_behind() {
+    let blank = Register::default();
+    let building = merge_concurrent_edit(&blank, &blank, create_publication("a"), 200);
+    let register = merge_concurrent_edit(&building, &blank, create_publication("c"), 100);
+    assert!(get_history(&register).has_conflict());
+    let texts = get_texts(&register);
+    assert_eq!(texts, [Some("c"), None], "the last edit is not in effect");
+}
+
 #[test]
 fn later_edit_on_blank_cards_is_in_effect_beside_a_longer_history() {
     let building = create_register([

@@ -172,6 +172,21 @@ fn review_of_old_closures_keeps_a_box_that_three_boxes_lack() {
     }
 }
 
+/// Bug L270. Neither the operator's computer nor a running box knows the last box.
+#[test]
+#[should_panic(expected = "the review has expelled the last box")]
+fn known_issue_review_of_old_closures_keeps_a_box_that_nobody_lists() {
+    run_simulation(async {
+        let mut cluster = start_three_boxes_without_the_last(4).await;
+        cluster.operator.known_members = Arc::default();
+        cluster.publish_template(0, "first").await.unwrap();
+        cluster.start_boxes(&[3]).await;
+        sleep_seconds(120).await;
+        let member = cluster.meshes[0].get_member(&cluster.get_id(3));
+        assert!(member.is_some(), "the review has expelled the last box");
+    });
+}
+
 /// Bug S161. With 7 strangers the others can still be read, and with 11 they cannot.
 #[test]
 fn first_closure_takes_the_quorum_from_strangers_that_block_it() {

@@ -260,6 +260,19 @@ fn record_that_arrives_after_a_later_edit_is_flagged_and_not_in_effect() {
     assert!(get_history(&register).has_conflict());
 }
 
+/// Bug L401. The side of 0.7.0 confirms "c" after the upgraded side has confirmed "b".
+#[test]
+#[should_panic(expected = "the last edit is not in effect")]
+fn known_issue_last_edit_is_in_effect_although_boxes_of_0_7_0_have_confirmed_it() {
+    let mut register = import_register(&[sign_template(1, Some("a"), None)]);
+    apply_edits(&mut register, [create_publication("b")]);
+    let old_side = import_register(&[sign_template(2, Some("c"), None)]);
+    register.extend(old_side.iter().cloned());
+    assert!(get_history(&register).has_conflict());
+    let texts = get_texts(&register);
+    assert_eq!(texts, [Some("c"), None], "the last edit is not in effect");
+}
+
 #[test]
 fn copy_of_an_imported_entry_comes_with_its_own_blob() {
     let register = import_register(&[sign_template(2, Some("a"), Some("b"))]);

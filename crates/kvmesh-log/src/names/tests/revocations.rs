@@ -65,6 +65,25 @@ fn only_listed_names_outlive_a_revocation_in_either_order_of_arrival() {
     }
 }
 
+/// Bug L52. The command has ended before its final list, and a box without the revocation relays.
+#[test]
+#[should_panic(expected = "the revoked box has added a name")]
+fn known_issue_interrupted_revocation_admits_no_further_name() {
+    let mut card = Card::new(1);
+    let mut register = card.register.clone();
+    let confirmed_naming = card.name_text("soup").unwrap();
+    let (operator, author) = (create_key_pair(0), card.key_pair.public_key());
+    let list = sign_kept_names(&operator, &register, author, Value::AllEntries, 0, [0; 16]);
+    register.extend([list.unwrap()]);
+    set_membership(&mut register, false);
+    register.extend([confirmed_naming, card.name_text("cake").unwrap()]);
+    assert!(is_named(&register, "soup"));
+    assert!(
+        !is_named(&register, "cake"),
+        "the revoked box has added a name"
+    );
+}
+
 #[test]
 fn kept_name_ends_with_an_unseen_withdrawal_a_removal_or_an_empty_list() {
     let mut card = Card::new(1);

@@ -4,13 +4,15 @@ use std::time::Duration;
 
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::digest::Fingerprint;
-use kvmesh_core::identity::KeyPair;
+use kvmesh_core::identity::{KeyPair, NodeId, Signature};
 use kvmesh_log::Value;
+use kvmesh_log::legacy::names::hash_naming;
 use kvmesh_log::names::sign_removal_list;
 use kvmesh_log::sync::{FormerNamingRequest, Request};
 use kvmesh_net::log::names::{FormerKeys, StoredNames};
 use kvmesh_net::mesh::{Invitation, MeshConfig, Operator};
 use kvmesh_net::transport::Service;
+use kvmesh_platform::{HeaderOrder, StateFile};
 use kvmesh_sim::get_node_address;
 
 use super::*;
@@ -228,6 +230,34 @@ fn name_of_a_box_that_misses_the_closure_is_exported_until_it_returns() {
         sleep_seconds(600).await;
         assert!(is_listed(&building.cluster.meshes[2], &name));
         assert!(disk.list_paths("former-names/").is_empty());
+    });
+}
+
+/// Bug L31. One member publishes the hash of a withdrawal that has never happened.
+#[test]
+#[should_panic(expected = "the name has stayed private")]
+fn known_issue_name_returns_although_a_member_claims_its_withdrawal() {
+    run_simulation(async {
+        let mut building = Building::start().await;
+        let name = name_text(building.get_author(), "recipes", "soup").await;
+        let author = building.cluster.get_id(AUTHOR);
+        let tag = (building.get_author().log())
+            .read(|register| hash_naming(list_author_namings(register, author)[0]));
+        building.move_boxes([0]).await;
+        let disk = building.cluster.network.get_disk(0);
+        let keys = encode(&FormerKeys::load(&disk).await.unwrap());
+        let (signatures, _): (Vec<(NodeId, Signature)>, Vec<u32>) = decode(&keys).unwrap();
+        let file = StateFile {
+            path: "identity/former-keys",
+            header_order: HeaderOrder::ChecksumFirst,
+            max_read_count: 1,
+        };
+        file.save(&disk, &(signatures, vec![tag])).await.unwrap();
+        building.move_boxes(0..BOX_COUNT).await;
+        sleep_seconds(600).await;
+        assert!(is_listed(building.get_author(), &name));
+        let is_shared = is_listed(&building.cluster.meshes[1], &name);
+        assert!(is_shared, "the name has stayed private");
     });
 }
 
