@@ -39,8 +39,10 @@ impl ContactChecker<'_> {
                     .iter()
                     .any(|node| self.timeline.was_paused(*node, &sending_period))
         };
+        let sent_contacts = (self.list_contacts(self.revoked_node, member))
+            .filter(|event| !self.may_have_been_queued_before(event, period.start));
         let contact = (self.list_contacts(member, self.revoked_node))
-            .chain(self.list_contacts(self.revoked_node, member))
+            .chain(sent_contacts)
             .find(|event| period.contains(&event.time_s) && !is_excused(event.time_s));
         findings.check("revoked_contact", contact.is_none(), || {
             format!(
@@ -48,6 +50,23 @@ impl ContactChecker<'_> {
                 self.revoked_node, period.start
             )
         });
+    }
+
+    /// Whether `event` of the revoked node may have arrived before `time_s`. A started node queues
+    /// summaries until its gate opens or times out, and then applies all of them at once.
+    fn may_have_been_queued_before(&self, event: &Timed<Event>, time_s: f64) -> bool {
+        let is_summary =
+            |event: &&Timed<Event>| matches!(event.value, Event::SummaryUpdated { .. });
+        let mut stops = self.timeline.get_stops(self.revoked_node).iter();
+        let stop = stops.rfind(|stop| stop.end <= event.time_s);
+        is_summary(&event)
+            && stop.is_some_and(|stop| {
+                let mut summaries = self.evidence.traces[self.revoked_node]
+                    .iter()
+                    .filter(is_summary);
+                let first = summaries.find(|other| other.time_s >= stop.end);
+                stop.end < time_s && first.is_some_and(|first| first.time_s == event.time_s)
+            })
     }
 
     /// Covers the process that began at the end of `stop`, for as long as every member that it
@@ -132,12 +151,23 @@ mod tests {
     /// The node 0 restarts in a partition with `side`, and sends the revoked node 1 a summary.
     /// Only the node 2 has the revocation.
     fn count_failures(side: &[usize]) -> usize {
-        let case = Case::parse(&generate_case(0, Some(4))).unwrap();
         let faults = [
             (10.0, FaultAction::Kill, &[0][..]),
             (30.0, FaultAction::Link(LinkFault::Partition), side),
             (100.0, FaultAction::Start, &[0]),
         ];
+        check_history(faults, &[120.0], 2, 20.0)
+    }
+
+    /// Returns the number of failures if the revoked node 1 applies summaries of the node 0 at
+    /// `summary_times_s`, and only `informed_node` has the revocation, from `informed_time_s` on.
+    fn check_history<const FAULT_COUNT: usize>(
+        faults: [(f64, FaultAction, &[usize]); FAULT_COUNT],
+        summary_times_s: &[f64],
+        informed_node: usize,
+        informed_time_s: f64,
+    ) -> usize {
+        let case = Case::parse(&generate_case(0, Some(4))).unwrap();
         let mut evidence = Evidence {
             node_ids: (0..4).map(|node| PublicKey([node; 32])).collect(),
             traces: vec![Vec::new(); 4],
@@ -152,8 +182,8 @@ mod tests {
             end_s: 300.0,
             ..Evidence::default()
         };
-        evidence.traces[1].push(Timed {
-            time_s: 120.0,
+        evidence.traces[1].extend(summary_times_s.iter().map(|&time_s| Timed {
+            time_s,
             value: Event::SummaryUpdated {
                 neighbor: evidence.node_ids[0],
                 summary: BloomFilter::from_keys(
@@ -161,9 +191,9 @@ mod tests {
                     [kvmesh_core::key::BlockKey::default().to_key_hash()],
                 ),
             },
-        });
+        }));
         let mut known_periods = vec![Intervals::default(); 4];
-        known_periods[2].set_active(20.0, true);
+        known_periods[informed_node].set_active(informed_time_s, true);
         let findings = Findings::default();
         let checker = ContactChecker {
             evidence: &evidence,
@@ -174,6 +204,19 @@ mod tests {
         };
         checker.check_members(&findings);
         findings.failures.into_inner().len()
+    }
+
+    #[test]
+    fn first_summary_of_a_started_node_is_excused_only_if_its_sender_was_uninformed_since() {
+        let faults = || {
+            [
+                (10.0, FaultAction::Kill, &[1][..]),
+                (100.0, FaultAction::Start, &[1]),
+            ]
+        };
+        assert_eq!(check_history(faults(), &[112.0], 0, 100.1), 0);
+        assert_eq!(check_history(faults(), &[112.0], 0, 99.9), 1);
+        assert_eq!(check_history(faults(), &[112.0, 112.1], 0, 100.1), 1);
     }
 
     #[test]
