@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use kvmesh_core::identity::NodeId;
 
-use super::sizes::{MAX_SET_SIZE, MIN_COPY_COUNT, compute_write_size};
+use super::sizes::{MAX_SET_SIZE, MIN_COPY_COUNT, compute_handover_size, compute_write_size};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate {
@@ -29,16 +29,23 @@ pub fn select_members(current_members: &BTreeSet<NodeId>, candidates: &[Candidat
     selected.truncate(MAX_SET_SIZE);
     // With fewer, every usable set needs other boxes, so dropping a member would only weaken it.
     let has_enough_confirmed = count_confirmed(&selected) >= MIN_COPY_COUNT;
+    let current_count = candidates.iter().filter(is_current).count();
+    // The third box is no read quorum, and the other two can replace it without its help.
+    let prevents_set_of_two = |set: &[&Candidate]| {
+        current_count >= MIN_COPY_COUNT
+            && set.len() == MIN_COPY_COUNT
+            && count_confirmed(set) >= compute_handover_size(MIN_COPY_COUNT)
+    };
     // Before the first closure, no box is more trustworthy than another.
     if candidates.iter().any(|candidate| candidate.is_confirmed) {
         while can_unconfirmed_block(&selected)
+            && !prevents_set_of_two(&selected)
             && (has_enough_confirmed || !selected.last().is_some_and(is_current))
         {
             selected.pop();
         }
     }
     let responsive_count = selected.len();
-    let current_count = candidates.iter().filter(is_current).count();
     for candidate in silent.into_iter().filter(is_current) {
         let set_size = selected.len() + 1;
         if set_size <= current_count.min(MAX_SET_SIZE)
@@ -139,6 +146,15 @@ mod tests {
             assert!(compute_write_size(set.len()) <= 3, "{set:?}");
         }
         assert_eq!(select_indexes(9, 0..9, 0..2, 0..0), Vec::from_iter(0..9));
+    }
+
+    #[test]
+    fn one_box_of_an_open_invitation_replaces_the_silent_member_of_three() {
+        assert_eq!(select_indexes(9, 0..3, 0..3, 0..1), [1, 2, 3]);
+        // It cannot block once the member has returned.
+        assert_eq!(select_indexes(9, 1..4, 0..3, 0..0), [0, 1, 2, 3]);
+        // Two would be a read quorum.
+        assert_eq!(select_indexes(9, 0..3, 0..3, 0..2), [2]);
     }
 
     #[test]

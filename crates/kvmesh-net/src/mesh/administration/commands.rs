@@ -135,7 +135,7 @@ impl Mesh {
             false => format!(", not counting {excluded}, which this command removes"),
         };
         let remedy = if error.permits_handover() {
-            "`kvmesh quorum update`, after `kvmesh invite --close` if the box that should replace them has an open invitation"
+            "`kvmesh quorum update`"
         } else {
             "`kvmesh quorum recover`"
         };
