@@ -86,6 +86,7 @@ Each file records one design decision: the problem, every option with its number
 ## Trust and privacy
 
 - [Two signatures on fetched state](trust.md)
+- [One deadline and one repair path for signatures](signature-deadline.md)
 - [Bounding what one member can cost the others](member-limits.md)
 - [TLS without a certificate authority](tls.md)
 - [Encrypting private state](private-state-encryption.md)

@@ -1,8 +1,10 @@
-# P269: A block lacks its signatures for three minutes
+# P269: A block lacked its signatures for three minutes
 
-**Open, and not traced.** `kvmesh-lab fuzz --routing hwmp --seeds 90485..90486` fails `signature_delay`, with 76 s of the allowed 36 s.
+**Found by** the fuzzer's `signature_delay`, in seeds 90485 and 91453 with `--routing hwmp`, and later in 102972. In the first, a box withheld a block for 86 s of an allowed 36 s.
 
-Of four boxes, one is dishonest and revoked. The faults end at 411 s, when box 1 can serve block 86f1ec98. It gets a request for that block at 423 s, but box 0 withholds its own copy until a peer asks for it at 596 s.
-It costs only cache misses. Seed 91453 and [4 of 40 seeds with 600 boxes](../limits.md#random-faults-at-full-size) have the same symptom.
+**Cause.** Only a newly withheld block or a change of the signers scheduled a repair pass. A prompt's request that failed for a block which was already withheld scheduled none, and blocked further requests for 120 s.
+Seed 102972 was not traced separately.
 
-**Test.** `test_known_issue[P269]`.
+**Fix.** Every template with a withheld block stays in the schedule of [one repair path](../signature-deadline.md), whatever started its last search. That entry has the costs.
+
+**Tests.** The saved cases `failed-request-of-a-prompt-is-not-repeated` and `late-signatures-of-seed-102972`. Both failed without the fix. Seed 91453 passes too.

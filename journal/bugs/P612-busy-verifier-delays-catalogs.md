@@ -1,21 +1,11 @@
-# P612: One busy box delays another's new blocks by a minute
+# P612: One busy box delayed another's new blocks by a minute
 
-**Open.** An independent test found it, and `tests/reproductions/catalogs/busy_verifier_delays_catalogs.py` shows it. Line numbers are those of the tested commit.
+**Found by** an independent test, with `catalogs/busy_verifier_delays_catalogs`. A marked text of 1,200 tokens reached the catalogs 61 s after its save if a prompt occupied its first verifier, and after 43 s if two verifiers were off.
 
-**Kind:** other promise, without any fault. It costs misses, never an answer. docs/guarantees.md counts the 30 s only from the second signature, and known issue P269 names only "many faults".
+**Cause.** A verifier reported a pending signature although its engine did other work. The holder believed that for the whole compute time plus 10 s, counted from its own first token.
 
-**Promise:** "While the mesh is connected, new blocks appear in neighbors' catalogs within 30 seconds" (the brief). "A marked text is signed during its first use" (CHANGELOG.md, 0.8.0).
+**Fix.** A verifier stops reporting that once its job lags by a block. The holder of a long text polls it during the prompt, and asks the next as soon as one is late or silent. See [one repair path](../signature-deadline.md), also for the costs.
 
-**Steps:** form a mesh of ten at the calibrated speed of 256 tokens in 6 s. One box answers a private prompt of 1,200 tokens with 300 tokens. Meanwhile, another gets a prompt with a new marked text of 1,200 tokens, whose first verifier is the busy box. The other eight are idle.
+**Limit.** A lookup has three contacts, so each further three failing verifiers cost up to 30 s. A verifier of 0.8.0 does not report that it is late.
 
-**Expected:** the blocks are in the catalogs within 30 s of being saved.
-
-**Got:** 61 s, and 75 s with a slower answer. Five idle boxes qualify as verifiers, and none is asked for 38 s after the save. With `--off`, in which the first two verifiers are switched off instead, it takes 43 s.
-
-**Repeated:** 2 of 2 runs, and 2 of 2 with `--off`. In the control, the busy box is no verifier, and it takes under 3 s (2 of 2).
-
-**Cause:** a verifier replies `is_pending` even if prompts occupy its engine, so the lookup asks no second box (crates/kvmesh-node/src/prompt/fetch.rs:355-385). After the first token, the holder polls that verifier for the text's whole compute time plus 10 s (crates/kvmesh-node/src/trust/certification.rs:236 and 266). Only then does the next verifier begin its 28 s.
-
-**Same mistake:** a silent verifier takes 6 s and one of three contacts, and the third starts only after the first token.
-
-**Remedy:** let a busy verifier say so, or ask the second rendezvous box too if the first has not started. Otherwise list this case under the deadlines that can be missed.
+**Tests.** `busy_or_silent_verifiers_do_not_delay_catalogs`, which failed without the fix, and `idle_verifier_is_the_only_one_that_computes`.

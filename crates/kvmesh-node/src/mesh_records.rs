@@ -98,15 +98,16 @@ impl RecordFollower {
                         self.pinner.queue_published_jobs(false);
                         self.saver.unstage_superseded_copies();
                         self.replicator.record_edits(&names);
-                        self.certifier.clear_attested_versions();
+                        self.certifier.handle_publications(&names);
                         self.attest_publications(&names);
-                        self.certifier.handle_signer_change();
                         self.household.invalidate_prefixes(&names);
                         self.work.wake_scheduler();
                         self.rendezvous.hand_over_templates(Some(&names));
                         let follower = self.clone();
                         self.env.platform.spawn(async move {
-                            for version in follower.advertisements.rebase_advertisements().await {
+                            for version in
+                                follower.advertisements.rebase_advertisements(&names).await
+                            {
                                 follower.replicator.handle_advertisement(version, None);
                             }
                         });

@@ -231,6 +231,7 @@ impl NodeState {
             member_shares.clone(),
             advertiser.clone(),
             texts.clone(),
+            cache.clone(),
         ));
         let rendezvous_server = Arc::new(RendezvousServer::new(
             env.clone(),
@@ -357,6 +358,7 @@ impl NodeState {
             work.clone(),
             household.clone(),
             fetcher.clone(),
+            certifier.clone(),
             queue_capacity,
         ));
         let withdrawer = Arc::new(Withdrawer::new(
@@ -433,6 +435,8 @@ impl NodeState {
             platform.spawn(texts.run_text_server(transport.receive_datagrams(Service::Texts)));
             platform.spawn(member_shares.run_storage());
             platform.spawn(certifier.clone().repair_certificates(peers.mesh.clone()));
+            platform.spawn(certifier.clone().review_withheld_blocks());
+            platform.spawn(certifier.clone().follow_signer_changes());
             platform.spawn(certifier.clone().poll_signer_changes(peers.mesh.clone()));
             if policy.attests {
                 platform.spawn(resume_audits(env.clone(), templates.clone(), work.clone()));

@@ -227,16 +227,17 @@ impl Advertisements {
             .collect()
     }
 
-    /// After an edit, moves the advertisements of the texts that this box has to the new base. It can
-    /// then recompute its copies at once, while the new advertisements wait for airtime.
+    /// After an edit of `names`, moves the advertisements of the texts that this box has to the new base.
+    /// It can then recompute its copies at once, while the new advertisements wait for airtime.
     /// Returns the new versions.
-    pub async fn rebase_advertisements(&self) -> Vec<TemplateVersion> {
+    pub async fn rebase_advertisements(&self, names: &BTreeSet<String>) -> Vec<TemplateVersion> {
         let mut versions = Vec::new();
         let entries: Vec<_> = self.index.lock().by_template.values().cloned().collect();
         for (slot, previous) in entries {
             if previous.is_marked()
-                && !self.is_current(&previous)
                 && let Some(text) = self.templates.library().get_text(&previous.version.id)
+                // An edit of the base's last tokens keeps its anchor.
+                && (!self.is_current(&previous) || text.base_name.iter().any(|name| names.contains(name)))
                 && let Some(template) = self.templates.resolve_in_background(text).await
                 && { self.index.lock().by_slot.get(&slot) == Some(&previous.version) }
                 && self.get_advertisement(&template.version).is_none()
@@ -251,6 +252,19 @@ impl Advertisements {
             }
         }
         versions
+    }
+
+    /// `signer` ends its advertisement once this box has responded to its handover, so this box's own
+    /// must replace it.
+    pub fn handle_handover(&self, version: TemplateVersion, signer: NodeId) {
+        let mut index = self.index.lock();
+        if let Some((slot, advertisement)) = index.by_template.get(&version).cloned()
+            && slot.0 == signer
+            && signer != self.env.local_id()
+            && !advertisement.attestations.is_empty()
+        {
+            index.set_slot(slot, None);
+        }
     }
 
     /// A current advertisement, and its signer.

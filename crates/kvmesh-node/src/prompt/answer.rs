@@ -363,8 +363,10 @@ impl PromptRunner {
                 self.trust
                     .store_certificate(template.version, (**certificate).clone());
             }
-            self.certifier
-                .start_certification(template.clone(), Some(job.lookup.clone()));
+            self.certifier.start_certification(
+                template.clone(),
+                Some((job.lookup.clone(), job.submitted_at)),
+            );
         }
         // This box's own certificate would have exposed wrong state before its import.
         let is_computed_here = template.is_some_and(|template| {

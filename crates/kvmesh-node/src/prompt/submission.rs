@@ -22,11 +22,13 @@ use crate::scheduling::jobs::{JobState, PromptJob};
 use crate::scheduling::work_queue::WorkQueue;
 use crate::templates::{Template, TemplateRegistry};
 use crate::transfer::reorder_buffer::{BufferedBytes, ReorderBuffer};
+use crate::trust::certification::Certifier;
 
 /// Prose of this size has about 8,000 tokens.
 const MAX_SMALL_PROMPT_BYTES: usize = 32 << 10;
 
 #[derive(new)]
+#[allow(clippy::too_many_arguments)]
 pub struct Submitter {
     env: Arc<Environment>,
     templates: Arc<TemplateRegistry>,
@@ -34,6 +36,7 @@ pub struct Submitter {
     work: Arc<WorkQueue>,
     household: Arc<Household>,
     fetcher: Arc<Fetcher>,
+    certifier: Arc<Certifier>,
     #[new(default)]
     buffered_bytes: BufferedBytes,
     /// One thread tokenizes the small prompts and one the large ones, in the order of their arrival.
@@ -173,7 +176,7 @@ impl Submitter {
         let job = PromptJob {
             is_use_reported: early_use.is_some(),
             layout: fetch.layout.clone(),
-            template,
+            template: template.clone(),
             lookup_id,
             lookup: fetch.lookup.clone(),
             prompt: request.prompt,
@@ -200,6 +203,9 @@ impl Submitter {
                 is_background: false,
                 template_use: early_use,
             });
+        }
+        if let Some(template) = template {
+            (self.certifier).prepare_certification(template, fetch.lookup.clone());
         }
         self.env.platform.spawn(fetch.run());
         Ok(Completion {

@@ -427,6 +427,22 @@ impl Library {
             })
     }
 
+    /// The templates whose certificates cover one of `keys`, with their texts and all covered keys.
+    pub fn list_covering_templates(
+        &self,
+        keys: &BTreeSet<BlockKey>,
+    ) -> Vec<(TemplateVersion, Arc<TemplateText>, Vec<BlockKey>)> {
+        (self.state.lock().entries.iter())
+            .filter_map(|(&id, entry)| {
+                let &(anchor, ref certificate) = entry.certificate.as_ref()?;
+                let covered_keys = certificate.digests().iter().map(|(key, _)| *key);
+                covered_keys.clone().find(|key| keys.contains(key))?;
+                let version = TemplateVersion { id, anchor };
+                Some((version, entry.text.clone()?, covered_keys.collect()))
+            })
+            .collect()
+    }
+
     /// Forgets unused templates without a stored block, and then the oldest beyond the size limit.
     pub fn remove_expired(&self, now_s: f64, is_stored: impl Fn(&BlockKey) -> bool) {
         let mut ranked: Vec<_> = (self.state.lock().entries.iter())

@@ -41,6 +41,8 @@ pub struct Template {
     pub layout: Layout,
     /// One block per index, from position 0.
     pub chain: Vec<BlockId>,
+    /// Of the text with its base.
+    text_digest: Digest,
 }
 
 impl Template {
@@ -252,7 +254,18 @@ impl TemplateRegistry {
                 base,
                 chain: layout.list_chain(),
                 layout,
+                text_digest: Digest::compute(joined_text.as_bytes()),
             })
+        })
+    }
+
+    /// Whether no edit of its base has changed the blocks of `template`. An edit of the base's last
+    /// tokens, which are in none of its blocks, keeps its anchor but changes its extensions.
+    pub fn is_current(&self, template: &Template) -> bool {
+        self.join_text(&template.text).is_some_and(|(text, base)| {
+            base == template.base
+                && (template.is_published()
+                    || Digest::compute(text.as_bytes()) == template.text_digest)
         })
     }
 

@@ -139,7 +139,7 @@ impl TemplateRegistry {
     }
 
     /// Every box has such a text already, and only its author can withdraw it.
-    fn is_named_by_other_box(&self, text: &str) -> bool {
+    pub fn is_named_by_other_box(&self, text: &str) -> bool {
         let names = self
             .env
             .mesh

@@ -21,16 +21,11 @@ impl Trust {
             let verifiers = self.select_confirmed_verifiers(version.anchor);
             let marked_anchor =
                 (self.find_trusted_origins(&certificate).is_none()).then_some(version.anchor);
-            let is_member = |id: &NodeId| {
-                self.env
-                    .mesh
-                    .iter()
-                    .any(|mesh| mesh.get_member(id).is_some())
-                    && !self.is_blocked(id)
-            };
             !verifiers.iter().any(|id| self.is_valid_signer(id))
                 && self
-                    .select_signers(&certificate, marked_anchor, is_member)
+                    .select_signers(&certificate, marked_anchor, |id| {
+                        self.is_unblocked_member(id)
+                    })
                     .is_some()
         };
         self.select_own_signers(version.anchor, &certificate)
@@ -68,11 +63,10 @@ impl Trust {
         digests.retain(|(key, _)| template.chain.iter().any(|id| id.key == *key));
         let mut certificate = Certificate::new(digests);
         // The library keeps one certificate per text, and a job can outlast an edit of its base.
-        let is_superseded = || {
-            (self.templates.join_text(&template.text)).is_none_or(|(_, base)| base != template.base)
-        };
         let stored = (self.templates.library()).get_latest_certificate(template.version.id);
-        if stored.is_some_and(|(version, _)| version != template.version) && is_superseded() {
+        if stored.is_some_and(|(version, _)| version != template.version)
+            && !self.templates.is_current(template)
+        {
             return;
         }
         certificate.sign(&self.env.key_pair);
@@ -121,13 +115,24 @@ impl Trust {
         signers
     }
 
+    /// Whether the template is published, and all its trusted boxes are revoked or blocked.
+    pub fn has_lost_all_origins(&self, version: TemplateVersion) -> bool {
+        let certificate = self.templates.library().get_certificate(version);
+        (certificate.and_then(|certificate| self.find_trusted_origins(&certificate)))
+            .is_some_and(|(_, origins)| !origins.iter().any(|id| self.is_unblocked_member(id)))
+    }
+
+    fn is_unblocked_member(&self, id: &NodeId) -> bool {
+        (self.env.mesh.iter()).any(|mesh| mesh.get_member(id).is_some()) && !self.is_blocked(id)
+    }
+
     /// The trusted box at `index` of those that can compute the template, if none has signed this
     /// box's certificate. The last publisher is first. Revoked and blocked boxes do not count.
     pub fn find_missing_origin(&self, version: TemplateVersion, index: usize) -> Option<NodeId> {
         let certificate = self.templates.library().get_certificate(version)?;
         let (_, mut origins) = self.find_trusted_origins(&certificate)?;
         let mesh = self.env.mesh.as_ref()?;
-        origins.retain(|id| mesh.get_member(id).is_some() && !self.is_blocked(id));
+        origins.retain(|id| self.is_unblocked_member(id));
         let is_missing = origins
             .iter()
             .all(|id| certificate.get_attestation(id).is_none());

@@ -1,4 +1,6 @@
-//! How a holder gets the two signatures of its template.
+//! How a holder gets the two signatures of its template. Every cause adds a repair to one schedule,
+//! and every repair takes the same steps: sign, ask a neighbor that has the signatures, ask the signers.
+//! See journal/signature-deadline.md.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -6,30 +8,36 @@ use std::time::Duration;
 
 use derive_new::new;
 use kvmesh_control::peers::PeerChange;
-use kvmesh_core::attestation::{ASKED_VERIFIER_COUNT, Attestation};
 use kvmesh_core::fetch::Lookup;
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockId, BlockKey, KeyHash};
-use kvmesh_core::template::{TemplateId, TemplateText, TemplateVersion};
+use kvmesh_core::template::{TemplateText, TemplateVersion};
 use kvmesh_net::mesh::Mesh;
+use kvmesh_net::transport::MIN_PROTOCOL_VERSION;
 use kvmesh_platform::ReadPriority;
 use kvmesh_platform::lookup_scope::run_in_lookup;
-use kvmesh_platform::timing::advance_deadline;
 use parking_lot::Mutex;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use super::repair_schedule::{
+    MIN_RETRY_INTERVAL, REQUEST_INTERVAL, Repair, RepairSchedule, get_search_interval,
+};
+use super::signer_search::{
+    Outcome, SearchMode, SignerSearch, create_lookup, estimate_signing_time,
+};
 use super::verifier::Verifier;
+use super::withheld_templates::{WithheldTemplate, WithheldTemplates};
 use crate::background::budgets::BackgroundBudgets;
 use crate::background::task_set::TaskSet;
 use crate::cache::BlockCache;
 use crate::demand::advertisements::Advertisements;
 use crate::demand::advertiser::Advertiser;
 use crate::demand::rendezvous::client::RendezvousClient;
-use crate::demand::rendezvous::messages::Reply;
+use crate::demand::rendezvous::messages::RequestKind;
 use crate::environment::Environment;
 use crate::scheduling::jobs::Purpose;
 use crate::scheduling::work_queue::WorkQueue;
@@ -37,46 +45,28 @@ use crate::templates::published::PublishedText;
 use crate::templates::{Template, TemplateRegistry, create_reference};
 use crate::trust::Trust;
 
-/// Added to the expected duration of a verifier's computation: its text pull and a prompt of its own.
-const VERIFICATION_MARGIN: Duration = Duration::from_secs(10);
-const INITIAL_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// After a failure, prompts with the template cause no request to its verifiers for this long.
-const RETRY_DELAY: Duration = Duration::from_secs(120);
-/// Per pass, so that a mesh without working verifiers stays quiet.
-const MAX_RETRIED_TEMPLATE_COUNT: usize = 4;
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Of the schedule and the neighbors' summaries, while a template lacks signatures.
+const REPAIR_INTERVAL: Duration = Duration::from_secs(2);
+/// A third of promise 5's 30 s. A verifier that starts this long after a prompt still signs in time.
+const PREPARATION_DELAY: Duration = Duration::from_secs(10);
+/// The boxes that lack the same signatures spread their searches, so that most find them at a neighbor.
+const SEARCH_JITTER_PER_MEMBER: Duration = Duration::from_millis(20);
+const MAX_SEARCH_JITTER: Duration = Duration::from_secs(10);
 /// Members and templates change in bursts, and a publication must first reach the verifiers.
-const REPAIR_DELAY: Duration = Duration::from_secs(5);
-/// The delay between passes grows to this while changes keep arriving, as during an installation.
-const MAX_REPAIR_DELAY: Duration = Duration::from_secs(20);
-/// Between the passes that repeat a failed repair. It grows to a quarter of the time since their cause.
-const MIN_REPAIR_RETRY_INTERVAL: Duration = Duration::from_secs(15);
-/// The boxes that poll the signers in one pass, if all of them lack the signatures of a published text.
-/// The others only probe: they ask one verifier once for the signatures that it already has.
-const MAX_REQUESTER_COUNT: f64 = 48.0;
+const CHANGE_DELAY: Duration = Duration::from_secs(5);
+/// That delay grows to this while changes keep arriving, as during an installation.
+const MAX_CHANGE_DELAY: Duration = Duration::from_secs(20);
 /// Concurrent certifications of new publications. Some wait for verifiers while one computes.
 const PUBLICATION_WINDOW_SIZE: usize = 4;
-/// A lookup that has spent its contacts without finding a signer is repeated this long after its start.
-const LOOKUP_INTERVAL: Duration = Duration::from_secs(30);
-/// How long a request that hundreds of boxes may make waits for congested relays.
-const MAX_RELAY_WAIT: Duration = Duration::from_secs(60);
 /// For a marked template that no prompt is using. Its advertisement then expires within six hours.
 const UNKNOWN_IDLE_TIME: Duration = Duration::from_secs(66 * 3600);
 
 #[derive(new)]
-struct SignerSearch {
-    lookup: Lookup,
-    /// What a signer that does not know the template assumes as the time since its last use.
-    idle_time: Duration,
-    #[new(value = "Instant::now()")]
-    started_at: Instant,
-    /// Whether no advertisement will bring the signatures, so that only a few boxes request them.
-    #[new(default)]
-    is_urgent: bool,
-}
-
-#[derive(new)]
 #[allow(clippy::too_many_arguments)]
 pub struct Certifier {
+    #[new(value = "WithheldTemplates::new(env.clone(), templates.clone())")]
+    withheld: WithheldTemplates,
     env: Arc<Environment>,
     templates: Arc<TemplateRegistry>,
     trust: Arc<Trust>,
@@ -88,93 +78,410 @@ pub struct Certifier {
     verifier: Arc<Verifier>,
     rendezvous: Arc<RendezvousClient>,
     #[new(default)]
+    schedule: Mutex<RepairSchedule>,
+    #[new(default)]
+    repair_added: Notify,
+    #[new(default)]
+    review_due: Notify,
+    #[new(default)]
     certifications: TaskSet<TemplateVersion>,
+    #[new(default)]
+    preparations: TaskSet<TemplateVersion>,
     /// Of the new published templates whose origin this box is, oldest first.
     #[new(default)]
     queued_anchors: Mutex<VecDeque<KeyHash>>,
     #[new(default)]
     anchor_queued: Notify,
-    /// Of this box's own texts, as of the last pass. It saves tokenizing them in the next.
-    #[new(default)]
-    attested_versions: Mutex<BTreeMap<TemplateId, TemplateVersion>>,
     /// Cancelled and replaced when the members or the published templates change.
     #[new(default)]
     signers_changed: Mutex<CancellationToken>,
+    /// Whether such a change may let a failed search succeed.
+    #[new(default)]
+    has_new_signers: Mutex<bool>,
+    /// Of the last such change, or the start.
+    #[new(value = "Instant::now().into()")]
+    signer_change_time: Mutex<Instant>,
     /// With the trusted boxes as of the last request for an advertisement.
     #[new(default)]
     announced_versions: Mutex<BTreeMap<TemplateVersion, Vec<NodeId>>>,
     /// The templates whose blocks another box was refused recently.
     #[new(default)]
     requested_repairs: TaskSet<TemplateVersion>,
-    /// Of the saved blocks that lack a signature.
-    #[new(default)]
-    withheld_keys: Mutex<BTreeSet<BlockKey>>,
-    #[new(default)]
-    block_withheld: Notify,
-    /// Of the published texts whose next certification is a probe.
-    #[new(default)]
-    probed_anchors: Mutex<BTreeSet<KeyHash>>,
-    /// Whether a probed verifier lacked the signatures, since the last change of the signers.
-    #[new(default)]
-    has_probe_failed: Mutex<bool>,
-    /// Ends the [`RETRY_DELAY`] of all failed certifications.
-    #[new(default)]
-    retry_due: Notify,
 }
 
 impl Certifier {
-    /// Makes this box's state of `template` servable, in the background. `lookup` is that of the
-    /// prompt that used it.
-    pub fn start_certification(self: &Arc<Self>, template: Arc<Template>, lookup: Option<Lookup>) {
-        let version = template.version;
-        let needs_announcement = self.needs_announcement(version);
-        if !self.env.policy.attests
-            || self.env.peers.is_none()
-            || (self.trust.is_attested(version) && !needs_announcement)
-        {
+    /// Call this when a prompt with `lookup` arrives. A verifier that starts only after its first token
+    /// signs a long text too late, so this replaces the first one earlier if that fails.
+    pub fn prepare_certification(self: &Arc<Self>, template: Arc<Template>, lookup: Lookup) {
+        let (layout, version) = (&template.layout, template.version);
+        let token_count = layout.tokens().len() - layout.boundaries().count_base_tokens();
+        let compute_s = token_count as f64 / self.env.get_prefill_tokens_per_s();
+        let duration = Duration::from_secs_f64(compute_s).saturating_sub(PREPARATION_DELAY);
+        if !self.is_enabled() || template.is_published() || duration.is_zero() {
             return;
         }
-        let certifier = self.clone();
-        self.certifications
+        let (this, lookup) = (self.clone(), (lookup, Instant::now()));
+        // The duration does not depend on the prompt's private text.
+        self.preparations
             .spawn(&self.env.platform, version, async move {
-                certifier.env.padding.delay_action().await;
-                if certifier.trust.get_signed_certificate(version).is_none()
-                    && certifier.sign_cached_blocks(&template).await.is_none()
-                {
-                    (certifier
-                        .work
-                        .run_job(Purpose::Attestation, template.clone()))
-                    .await;
-                }
-                let idle_time = match lookup.is_some() || template.is_published() {
-                    true => Duration::ZERO,
-                    false => UNKNOWN_IDLE_TIME,
-                };
-                let lookup = lookup.unwrap_or_else(|| certifier.create_lookup());
-                let mut search = SignerSearch::new(lookup, idle_time);
-                loop {
-                    let signers_changed = certifier.signers_changed.lock().clone();
-                    certifier.collect_attestations(&template, &mut search).await;
-                    certifier.advertiser.update_advertisement(version);
-                    if certifier.trust.is_attested(version) {
-                        break;
-                    }
-                    if certifier.trust.get_signed_certificate(version).is_none()
-                        || !certifier.trust.is_origin(&template)
-                    {
-                        break certifier.wait_for_retry().await;
-                    }
-                    let wait = certifier.wait_for_retry();
-                    if signers_changed.run_until_cancelled(wait).await.is_some() {
-                        break;
-                    }
-                    sleep(REPAIR_DELAY).await;
+                sleep(PREPARATION_DELAY).await;
+                let is_known = this.advertisements.get_advertisement(&version).is_some()
+                    || this.templates.library().has_certificate(version);
+                if !is_known {
+                    let search =
+                        this.create_search(&template, SearchMode::Prepare, Duration::ZERO, lookup);
+                    let _ = timeout(duration, search.run()).await;
                 }
             });
     }
 
-    async fn wait_for_retry(&self) {
-        let _ = timeout(RETRY_DELAY, self.retry_due.notified()).await;
+    /// Makes this box's state of `template` servable, in the background. `lookup` is that of the
+    /// prompt that used it, with its start.
+    pub fn start_certification(
+        self: &Arc<Self>,
+        template: Arc<Template>,
+        lookup: Option<(Lookup, Instant)>,
+    ) {
+        let version = template.version;
+        if !self.is_enabled() || self.is_complete(version) {
+            return;
+        }
+        let Some(last_id) = template.chain.last() else {
+            return;
+        };
+        let description = WithheldTemplate {
+            version,
+            text: template.text.clone(),
+            key_hash: last_id.key.to_key_hash(),
+            token_count: template.layout.tokens().len(),
+        };
+        let is_trusted = template.is_published() && self.trust.is_origin(&template);
+        self.update_repair(description, true, |repair| {
+            repair.is_needed |= is_trusted;
+            repair.request_search(lookup, Instant::now());
+        });
+        let this = self.clone();
+        self.certifications
+            .spawn(&self.env.platform, version, async move {
+                this.repair_template(&template).await;
+            });
+    }
+
+    fn is_enabled(&self) -> bool {
+        self.env.policy.attests && self.env.peers.is_some()
+    }
+
+    fn is_complete(&self, version: TemplateVersion) -> bool {
+        self.trust.is_attested(version) && !self.needs_announcement(version)
+    }
+
+    /// Calls `change` on the repair of `template`. A new one gets its deadline here.
+    fn update_repair(
+        &self,
+        template: WithheldTemplate,
+        is_requested: bool,
+        change: impl FnOnce(&mut Repair),
+    ) {
+        let (version, now) = (template.version, Instant::now());
+        let advertisement = self.advertisements.get_index().get(&version);
+        let is_published = self.advertisements.is_published_version(version);
+        // Since when its first signers are computing it, if they will advertise their signatures.
+        let signing_start = match is_published {
+            true => Some(*self.signer_change_time.lock())
+                .filter(|_| !self.trust.is_trusted_for(version.anchor)),
+            false => {
+                (advertisement.filter(|(_, other)| other.attestations.is_empty())).map(|_| now)
+            }
+        };
+        let is_copy =
+            !is_published && !is_requested && !self.templates.library().is_marked_here(&version.id);
+        let is_common = signing_start.is_some() || is_copy;
+        let signing_time = estimate_signing_time(&self.env, template.token_count);
+        let max_jitter = SEARCH_JITTER_PER_MEMBER * self.env.count_members() as u32;
+        let mut schedule = self.schedule.lock();
+        change(schedule.repairs.entry(version).or_insert_with(|| {
+            let mut deadline = signing_start.map_or(now, |start| now.max(start + signing_time));
+            if is_common {
+                deadline +=
+                    (max_jitter.min(MAX_SEARCH_JITTER)).mul_f64(self.env.lock_rng().random());
+            }
+            let mut repair = Repair::new(template.text, template.key_hash, deadline);
+            repair.is_common = is_common;
+            repair
+        }));
+        self.repair_added.notify_one();
+    }
+
+    async fn repair_template(&self, template: &Arc<Template>) {
+        let version = template.version;
+        self.env.padding.delay_action().await;
+        if self.trust.get_signed_certificate(version).is_none()
+            && self.sign_cached_blocks(template).await.is_none()
+        {
+            self.work
+                .run_job(Purpose::Attestation, template.clone())
+                .await;
+        }
+        self.advertisements.apply_advertised_attestations(version);
+        if let Some(outcome) = self.collect_attestations(template).await {
+            (self.schedule.lock()).finish_search(version, outcome, Instant::now());
+        }
+        if self.is_complete(version) {
+            self.schedule.lock().repairs.remove(&version);
+        }
+        self.advertiser.update_advertisement(version);
+    }
+
+    /// Returns the outcome of the search, if one was due.
+    async fn collect_attestations(&self, template: &Template) -> Option<Outcome> {
+        let version = template.version;
+        (!self.is_complete(version)).then_some(())?;
+        let (lookup, is_used, is_common) = {
+            let schedule = self.schedule.lock();
+            let repair = schedule.repairs.get(&version)?;
+            let is_common = repair.is_common && !repair.is_requested;
+            (repair.lookup.clone(), repair.is_used, is_common)
+        };
+        let lookup = lookup.unwrap_or_else(|| create_lookup(&self.env));
+        self.ask_neighbor(version, &lookup.0).await;
+        let member_count = self.env.count_members();
+        let is_due = !self.is_complete(version)
+            && (self.schedule.lock()).start_search(version, member_count, Instant::now());
+        is_due.then_some(())?;
+        // The background budget may be spent.
+        if self.trust.get_signed_certificate(version).is_none() {
+            return Some(Outcome::Refused);
+        }
+
+        let mode = if self.needs_announcement(version) {
+            SearchMode::Announce
+        } else if is_common && !self.draw_requester(MIN_RETRY_INTERVAL) {
+            SearchMode::Probe
+        } else {
+            SearchMode::Complete
+        };
+        let idle_time = match is_used || template.is_published() {
+            true => Duration::ZERO,
+            false => UNKNOWN_IDLE_TIME,
+        };
+        let search = self.create_search(template, mode, idle_time, lookup);
+        let outcome = search.run().await;
+        if let Some(origins) = (self.list_origins(version)).filter(|_| outcome == Outcome::Signed) {
+            self.announced_versions.lock().insert(version, origins);
+        }
+        Some(outcome)
+    }
+
+    /// Whether this box is in the sample of requesters, for a draw that it repeats every `interval`.
+    fn draw_requester(&self, interval: Duration) -> bool {
+        let period = get_search_interval(self.env.count_members());
+        period <= MIN_RETRY_INTERVAL
+            || (self.env.lock_rng()).random_bool(interval.div_duration_f64(period))
+    }
+
+    fn create_search<'a>(
+        &'a self,
+        template: &'a Template,
+        mode: SearchMode,
+        idle_time: Duration,
+        lookup: (Lookup, Instant),
+    ) -> SignerSearch<'a> {
+        SignerSearch::new(
+            &self.env,
+            &self.trust,
+            &self.verifier,
+            &self.rendezvous,
+            template,
+            mode,
+            idle_time,
+            lookup,
+        )
+    }
+
+    /// A neighbor lists only blocks whose signatures it has. Unlike a signer it is near, and is asked
+    /// by few boxes.
+    fn select_neighbor(&self, repair: &Repair) -> Option<NodeId> {
+        let mesh = self.env.mesh.as_ref()?;
+        // An origin's own search has few competitors, and needs its three contacts.
+        repair.is_common.then_some(())?;
+        let mut holders = self.env.find_holders(repair.key_hash);
+        holders.retain(|id| {
+            (mesh.get_member(id)).is_some_and(|peer| peer.protocol_version > MIN_PROTOCOL_VERSION)
+        });
+        holders.shuffle(&mut *self.env.lock_rng());
+        repair.select_neighbor(&holders)
+    }
+
+    async fn ask_neighbor(&self, version: TemplateVersion, lookup: &Lookup) -> Option<()> {
+        let neighbor = {
+            let mut schedule = self.schedule.lock();
+            let repair = schedule.repairs.get_mut(&version)?;
+            let neighbor = self.select_neighbor(repair)?;
+            repair.record_neighbor(neighbor);
+            neighbor
+        };
+        (self.templates.library().has_certificate(version) && lookup.claim_contact(neighbor))
+            .then_some(())?;
+        let kind = RequestKind::GetAttestations;
+        let call = self.rendezvous.call_rendezvous(neighbor, version, 0, kind);
+        let reply = run_in_lookup(lookup.id, call).await?;
+        (self.verifier).receive_attestations(version, neighbor, &reply.attestations)
+    }
+
+    /// Starts each repair when its search is due, or when a neighbor has its signatures.
+    pub async fn repair_certificates(self: Arc<Self>, mesh: Mesh) {
+        let mut peer_changes = mesh.transport().peers().subscribe();
+        let mut next_time = Instant::now();
+        loop {
+            let is_idle = self.schedule.lock().repairs.is_empty();
+            tokio::select! {
+                biased;
+                Some(change) = peer_changes.recv() => {
+                    if matches!(change, PeerChange::Recovered(_)) {
+                        self.schedule.lock().handle_peer_recovery(Instant::now());
+                    }
+                }
+                () = self.repair_added.notified(), if is_idle => {}
+                () = tokio::time::sleep_until(next_time), if !is_idle => {
+                    self.start_due_repairs(mesh.transport().are_relays_congested());
+                    next_time = Instant::now() + REPAIR_INTERVAL;
+                }
+            }
+        }
+    }
+
+    fn start_due_repairs(self: &Arc<Self>, are_relays_congested: bool) {
+        let (running, now) = (self.certifications.list_keys(), Instant::now());
+        // Copies that no prompt here has used yield to congestion, except on a sample of the boxes.
+        let yields = are_relays_congested && !self.draw_requester(REPAIR_INTERVAL);
+        let mut schedule = self.schedule.lock();
+        schedule.remove_finished(now);
+        let has_neighbor = |repair: &Repair| self.select_neighbor(repair).is_some();
+        for (version, repair) in schedule.select_repairs(&running, has_neighbor, yields, now) {
+            let (this, text) = (self.clone(), repair.text.clone());
+            let is_requested = repair.is_requested;
+            self.certifications
+                .spawn(&self.env.platform, version, async move {
+                    let is_useful = !this.templates.library().is_withdrawn(&version.id)
+                        && (is_requested || this.is_repairable(version, &text));
+                    let template = this.templates.resolve_in_background(text).await;
+                    match template.filter(|template| template.version == version && is_useful) {
+                        Some(template) => this.repair_template(&template).await,
+                        None => drop(this.schedule.lock().repairs.remove(&version)),
+                    }
+                });
+        }
+    }
+
+    /// No box requests a withheld block, so only this box can notice that its signatures are missing.
+    pub fn set_block_withheld(&self, key: BlockKey, is_withheld: bool) {
+        if self.withheld.set_block_withheld(key, is_withheld) {
+            self.review_due.notify_one();
+        }
+    }
+
+    /// Keeps a repair in the schedule for every template with a withheld block.
+    pub async fn review_withheld_blocks(self: Arc<Self>) {
+        self.templates.library().wait_until_loaded().await;
+        while self.is_enabled() {
+            self.review_due.notified().await;
+            sleep(POLL_INTERVAL).await;
+            let mut templates = self.withheld.list_templates().await;
+            let versions = BTreeSet::from_iter(templates.iter().map(|template| template.version));
+            for (version, repair) in &mut self.schedule.lock().repairs {
+                repair.is_needed =
+                    versions.contains(version) || self.trust.is_trusted_for(version.anchor);
+                templates.retain(|template| template.version != *version);
+            }
+            for template in templates {
+                let version = template.version;
+                // A trusted origin's new texts take their turn in the queue of publications.
+                let is_queued = self.queued_anchors.lock().contains(&version.anchor);
+                if !is_queued
+                    && !self.trust.is_attested(version)
+                    && self.is_repairable(version, &template.text)
+                {
+                    self.update_repair(template, false, |repair| repair.is_needed = true);
+                }
+            }
+        }
+    }
+
+    /// Whether the schedule may repair the template without a request. Asking for a copy whose author
+    /// has withdrawn the text would have it advertised again.
+    fn is_repairable(&self, version: TemplateVersion, text: &TemplateText) -> bool {
+        let is_advertised = (self.advertisements.get_index().find_by_id(version.id)).is_some();
+        let is_shared = is_advertised
+            || self.advertisements.is_published_version(version)
+            || self.templates.library().is_marked_here(&version.id)
+            || (self.templates.join_text(text))
+                .is_some_and(|(text, _)| self.templates.is_named_by_other_box(&text));
+        is_shared && !self.is_contradicted(version.anchor)
+    }
+
+    /// Call this when the members or the signers of a published text have changed.
+    pub fn handle_signer_change(&self) {
+        *self.has_new_signers.lock() = true;
+        self.notify_change();
+    }
+
+    /// Call this when the published texts `names` have changed.
+    pub fn handle_publications(&self, names: &BTreeSet<String>) {
+        self.withheld.clear_resolved_texts();
+        // A new template changes no other's signers, and an import has hundreds.
+        let texts = self.templates.get_published_texts();
+        *self.has_new_signers.lock() |=
+            (texts.iter()).any(|text| text.version > 1 && names.contains(&text.name));
+        self.notify_change();
+    }
+
+    fn notify_change(&self) {
+        std::mem::take(&mut *self.signers_changed.lock()).cancel();
+        *self.signer_change_time.lock() = Instant::now();
+        self.trust.notify_signer_change();
+    }
+
+    /// Reviews this box's certificates after a start, and whenever other signatures may be required.
+    pub async fn follow_signer_changes(self: Arc<Self>) {
+        self.templates.library().wait_until_loaded().await;
+        let mut delay = CHANGE_DELAY;
+        loop {
+            sleep(delay).await;
+            let (signers_changed, now) = (self.signers_changed.lock().clone(), Instant::now());
+            if std::mem::take(&mut *self.has_new_signers.lock()) {
+                self.schedule.lock().handle_signer_change(now);
+            }
+            self.certify_own_templates();
+            signers_changed.cancelled().await;
+            delay = match now.elapsed() < delay {
+                true => (2 * delay).min(MAX_CHANGE_DELAY),
+                false => CHANGE_DELAY,
+            };
+        }
+    }
+
+    /// A closure, or the late load of the blocklist, makes signatures count, but changes no member.
+    pub async fn poll_signer_changes(self: Arc<Self>, mesh: Mesh) {
+        loop {
+            let signers_changed = self.signers_changed.lock().clone();
+            let mut open_ids =
+                BTreeSet::from_iter(mesh.get_members().iter().map(|member| member.invitation));
+            open_ids.retain(|id| !mesh.is_invitation_closed(id));
+            let was_loaded = self.trust.blocklist().is_loaded();
+            sleep(CHANGE_DELAY).await;
+            if open_ids.iter().any(|id| mesh.is_invitation_closed(id))
+                || self.trust.blocklist().is_loaded() != was_loaded
+            {
+                // A verifier advertises nothing while its signature does not count.
+                self.announced_versions.lock().clear();
+                self.handle_signer_change();
+            } else if signers_changed.is_cancelled() {
+                // A new member's invitation may have been closed since its arrival.
+                self.trust.notify_signer_change();
+            } else if open_ids.is_empty() && was_loaded {
+                signers_changed.cancelled().await;
+            }
+        }
     }
 
     /// The origins of the published `version`, if this box is one of them.
@@ -220,250 +527,6 @@ impl Certifier {
         Some(())
     }
 
-    async fn collect_attestations(
-        &self,
-        template: &Template,
-        search: &mut SignerSearch,
-    ) -> Option<()> {
-        let version = template.version;
-        let is_probe =
-            self.probed_anchors.lock().remove(&version.anchor) && !self.trust.is_origin(template);
-        let own = self
-            .trust
-            .get_signed_certificate(version)?
-            .get_attestation(&self.env.local_id())?;
-        let compute_s = template.layout.tokens().len() as f64 / self.env.get_prefill_tokens_per_s();
-        let timeout = Duration::from_secs_f64(compute_s) + VERIFICATION_MARGIN;
-        // Hundreds of boxes may be here at once, and an advertisement will bring the signatures.
-        let advertisement = self.advertisements.get_index().get(&version);
-        let awaits_advertisement = match template.is_published() {
-            true => !self.trust.is_origin(template),
-            false => advertisement.is_some_and(|(_, template)| template.attestations.is_empty()),
-        };
-        search.is_urgent = self.trust.is_origin(template) && !awaits_advertisement;
-        if awaits_advertisement
-            && !self.trust.is_attested(version)
-            && !self.requested_repairs.list_keys().contains(&version)
-        {
-            // A repair pass has already waited, and a published text needs no text pull.
-            let saved_wait = REPAIR_DELAY * u32::from(template.is_published());
-            sleep(timeout - saved_wait).await;
-        }
-        let mut needs_announcement = self.needs_announcement(version);
-        let mut verifiers = self.trust.list_usable_verifiers(version.anchor);
-        verifiers.retain(|id| *id != self.env.local_id());
-        let mut response_count = 0;
-        for &verifier in &verifiers {
-            if (self.trust.is_attested(version) && !needs_announcement)
-                || response_count == ASKED_VERIFIER_COUNT
-            {
-                break;
-            }
-            let timeout = if is_probe { Duration::ZERO } else { timeout };
-            // A verifier that prompts keep busy advertises its signature later, and the next may be idle.
-            let is_last =
-                response_count + 1 == ASKED_VERIFIER_COUNT || Some(&verifier) == verifiers.last();
-            let max_wait = if is_last { 2 * timeout } else { timeout };
-            // A verifier that is off costs no computation, and so does not count.
-            let Some(has_signed) = self
-                .poll_signer(search, verifier, version, own, max_wait)
-                .await
-            else {
-                continue;
-            };
-            response_count += 1;
-            if is_probe {
-                *self.has_probe_failed.lock() |= !self.trust.is_attested(version);
-                break;
-            }
-            if let Some(origins) = self.list_origins(version).filter(|_| has_signed) {
-                self.announced_versions.lock().insert(version, origins);
-                needs_announcement = false;
-            }
-            // The origin computes a large library over days, and a used template out of turn.
-            if let Some(origin) = self.trust.find_missing_origin(version, response_count - 1) {
-                self.poll_signer(search, origin, version, own, 2 * timeout)
-                    .await;
-                if let Some(attestation) = self
-                    .trust
-                    .get_signed_certificate(version)?
-                    .get_attestation(&origin)
-                {
-                    self.request_attestations(search, verifier, version, attestation)
-                        .await;
-                }
-            }
-        }
-        if response_count == 0 && !self.trust.is_attested(version) {
-            // Their recovery then causes a retry.
-            let neighbors = &self.env.peers.as_ref()?.neighbors;
-            verifiers.iter().for_each(|id| neighbors.report_timeout(id));
-        }
-        Some(())
-    }
-
-    /// Exchanges attestations until `signer` has computed the template, for at most `max_wait`.
-    /// Returns whether it has signed, or `None` if it does not respond.
-    async fn poll_signer(
-        &self,
-        search: &mut SignerSearch,
-        signer: NodeId,
-        version: TemplateVersion,
-        own: Attestation,
-        max_wait: Duration,
-    ) -> Option<bool> {
-        self.wait_for_contact(search, signer, version).await?;
-        // A sum of sleeps, so that congestion or a pause of this process prolongs no later sleep.
-        let mut total_wait = Duration::ZERO;
-        loop {
-            let request = self.request_attestations(search, signer, version, own);
-            let reply = request.await?;
-            (self.verifier).receive_attestations(version, signer, &reply.attestations);
-            if reply.is_pending {
-                let interval = (total_wait / 4).max(INITIAL_POLL_INTERVAL);
-                sleep(interval).await;
-                total_wait += interval;
-            }
-            let is_finished = self.trust.is_attested(version) && !self.needs_announcement(version);
-            if !reply.is_pending || is_finished || total_wait >= max_wait {
-                return Some(
-                    reply
-                        .attestations
-                        .iter()
-                        .any(|entry| entry.signer == signer),
-                );
-            }
-        }
-    }
-
-    async fn request_attestations(
-        &self,
-        search: &mut SignerSearch,
-        signer: NodeId,
-        version: TemplateVersion,
-        attestation: Attestation,
-    ) -> Option<Reply> {
-        self.wait_for_contact(search, signer, version).await?;
-        let peers = self.env.peers.as_ref()?;
-        if !search.is_urgent && !peers.neighbors.is_reachable(&signer) {
-            let wait_for_relays = async {
-                while peers.mesh.transport().are_relays_congested() {
-                    sleep(INITIAL_POLL_INTERVAL).await;
-                }
-            };
-            let _ = timeout(MAX_RELAY_WAIT, wait_for_relays).await;
-        }
-        let request =
-            (self.rendezvous).request_attestations(signer, version, attestation, search.idle_time);
-        run_in_lookup(search.lookup.id, request).await
-    }
-
-    /// Waits for the next lookup if the current one cannot afford `signer`. Returns `None` if the
-    /// signatures of `version` have arrived meanwhile.
-    async fn wait_for_contact(
-        &self,
-        search: &mut SignerSearch,
-        signer: NodeId,
-        version: TemplateVersion,
-    ) -> Option<()> {
-        while !self.rendezvous.claim_contact(&search.lookup, signer) {
-            sleep_until(search.started_at + LOOKUP_INTERVAL).await;
-            (search.lookup, search.started_at) = (self.create_lookup(), Instant::now());
-            if self.trust.is_attested(version) && !self.needs_announcement(version) {
-                return None;
-            }
-        }
-        Some(())
-    }
-
-    fn create_lookup(&self) -> Lookup {
-        Lookup::new(self.env.lock_rng().random())
-    }
-
-    /// Call this when the members or the published templates have changed.
-    pub fn handle_signer_change(&self) {
-        std::mem::take(&mut *self.signers_changed.lock()).cancel();
-        *self.has_probe_failed.lock() = false;
-        self.trust.notify_signer_change();
-    }
-
-    /// No box requests a withheld block, so only this box can notice that its signatures are missing.
-    pub fn set_block_withheld(&self, key: BlockKey, is_withheld: bool) {
-        if !is_withheld {
-            self.withheld_keys.lock().remove(&key);
-        } else if self.withheld_keys.lock().insert(key) {
-            self.block_withheld.notify_one();
-        }
-    }
-
-    /// Completes this box's certificates after a start, and whenever other signatures may be required.
-    /// Repeats a failed attempt, sooner if a peer has recovered or a block is newly withheld.
-    pub async fn repair_certificates(self: Arc<Self>, mesh: Mesh) {
-        self.templates.library().wait_until_loaded().await;
-        let mut peer_changes = mesh.transport().peers().subscribe();
-        let (mut delay, mut cause_time) = (REPAIR_DELAY, Instant::now());
-        loop {
-            sleep(delay).await;
-            let (signers_changed, started_at) =
-                (self.signers_changed.lock().clone(), Instant::now());
-            self.certify_own_templates();
-            let has_withheld_text = self.certify_withheld_published_texts();
-            // Lets the queued publications start.
-            tokio::task::yield_now().await;
-            let may_retry = has_withheld_text || !self.certifications.list_keys().is_empty();
-            let mut retry_time = may_retry
-                .then(|| started_at + MIN_REPAIR_RETRY_INTERVAL.max(cause_time.elapsed() / 4));
-            loop {
-                let has_cause = tokio::select! {
-                    biased;
-                    Some(change) = peer_changes.recv() => {
-                        may_retry && matches!(change, PeerChange::Recovered(_))
-                    }
-                    () = signers_changed.cancelled() => {
-                        cause_time = Instant::now();
-                        break;
-                    }
-                    () = sleep_until(retry_time.unwrap_or(started_at)), if retry_time.is_some() => {
-                        break self.retry_due.notify_waiters();
-                    }
-                    () = self.block_withheld.notified() => true,
-                };
-                if has_cause {
-                    cause_time = Instant::now();
-                    advance_deadline(&mut retry_time, cause_time + MIN_REPAIR_RETRY_INTERVAL);
-                }
-            }
-            delay = match signers_changed.is_cancelled() && started_at.elapsed() < delay {
-                true => (2 * delay).min(MAX_REPAIR_DELAY),
-                false => REPAIR_DELAY,
-            };
-        }
-    }
-
-    /// A closure, or the late load of the blocklist, makes signatures count, but changes no member.
-    pub async fn poll_signer_changes(self: Arc<Self>, mesh: Mesh) {
-        loop {
-            let signers_changed = self.signers_changed.lock().clone();
-            let mut open_ids =
-                BTreeSet::from_iter(mesh.get_members().iter().map(|member| member.invitation));
-            open_ids.retain(|id| !mesh.is_invitation_closed(id));
-            let was_loaded = self.trust.blocklist().is_loaded();
-            sleep(REPAIR_DELAY).await;
-            if open_ids.iter().any(|id| mesh.is_invitation_closed(id))
-                || self.trust.blocklist().is_loaded() != was_loaded
-            {
-                // A verifier advertises nothing while its signature does not count.
-                self.announced_versions.lock().clear();
-                self.handle_signer_change();
-            } else if signers_changed.is_cancelled() {
-                // A new member's invitation may have been closed since its arrival.
-                self.trust.notify_signer_change();
-            } else if open_ids.is_empty() && was_loaded {
-                signers_changed.cancelled().await;
-            }
-        }
-    }
-
     /// Makes the held block `id` servable, after another box was refused it.
     pub fn repair_block(self: &Arc<Self>, id: &BlockId) -> Option<()> {
         let published = (self.templates.get_published_texts().into_iter())
@@ -494,15 +557,14 @@ impl Certifier {
                 if let Some(template) = template.filter(|template| template.version == version) {
                     certifier.start_certification(template, None);
                 }
-                sleep(RETRY_DELAY).await;
+                sleep(REQUEST_INTERVAL).await;
             });
         Some(())
     }
 
-    /// Certifies the templates whose origin this box is: after a start, a publication or a failure,
-    /// and after new members displaced a verifier.
+    /// Certifies the published templates whose origin this box is, and reviews the withheld blocks.
     pub fn certify_own_templates(self: &Arc<Self>) {
-        if !self.env.policy.attests || self.env.peers.is_none() {
+        if !self.is_enabled() {
             return;
         }
         (self.announced_versions.lock()).retain(|version, _| self.list_origins(*version).is_some());
@@ -511,64 +573,7 @@ impl Certifier {
                 self.certify_published_text(&text);
             }
         }
-        // A registered text stays on the box until a prompt marks it.
-        let mut texts = self.templates.library().list_marked_texts();
-        texts.shuffle(&mut *self.env.lock_rng());
-        let previous_versions = std::mem::take(&mut *self.attested_versions.lock());
-        let resolve_unattested = |(id, text): (TemplateId, Arc<TemplateText>)| {
-            let mut version = previous_versions.get(&id).copied();
-            if !version.is_some_and(|version| self.trust.is_attested(version)) {
-                let template = self.templates.resolve_template(text)?;
-                if !self.trust.is_attested(template.version) {
-                    return Some(template);
-                }
-                version = Some(template.version);
-            }
-            self.attested_versions.lock().insert(id, version?);
-            None
-        };
-        (texts.into_iter())
-            .filter_map(resolve_unattested)
-            .filter(|template| {
-                self.has_last_block(template)
-                    || self.has_withheld_block(&template.layout.list_template_blocks())
-            })
-            .filter(|template| !self.is_contradicted(template.version.anchor))
-            .take(MAX_RETRIED_TEMPLATE_COUNT)
-            .for_each(|template| self.start_certification(template, None));
-    }
-
-    /// The advertisement of a published text may be lost, or name a signer that this box has blocked.
-    /// Returns whether any such text has a withheld block.
-    fn certify_withheld_published_texts(self: &Arc<Self>) -> bool {
-        let mut texts = self.templates.get_published_texts();
-        texts.sort_by_key(|text| text.blocks.len());
-        // Of the texts that share a block, the shortest suffices.
-        let mut keys = self.withheld_keys.lock().clone();
-        texts.retain(|text| text.blocks.iter().filter(|id| keys.remove(&id.key)).count() > 0);
-        texts.retain(|text| !self.is_contradicted(text.get_anchor()));
-        let probability = (MAX_REQUESTER_COUNT / self.env.count_members() as f64).min(1.0);
-        texts.shuffle(&mut *self.env.lock_rng());
-        let mut running = self.certifications.list_keys();
-        running.retain(|version| self.advertisements.is_published_version(*version));
-        let anchors = (texts.iter().map(|text| text.get_anchor()))
-            .filter(|anchor| running.iter().all(|other| other.anchor != *anchor));
-        let free_count = MAX_RETRIED_TEMPLATE_COUNT.saturating_sub(running.len());
-        for anchor in anchors.take(free_count.max(1)) {
-            let is_sampled = self.env.lock_rng().random_bool(probability);
-            if is_sampled || !*self.has_probe_failed.lock() || self.is_signed_at_neighbor(anchor) {
-                self.probed_anchors
-                    .lock()
-                    .extend((!is_sampled).then_some(anchor));
-                self.certify_anchor(anchor);
-            }
-        }
-        !texts.is_empty()
-    }
-
-    /// Call this when a published text has changed, and with it the versions of its extensions.
-    pub fn clear_attested_versions(&self) {
-        self.attested_versions.lock().clear();
+        self.review_due.notify_one();
     }
 
     /// An edit goes at once, and a new template after the earlier ones.
@@ -579,9 +584,7 @@ impl Certifier {
             .get_published_index()
             .find_canonical_text(anchor))
         .map(|text| text.get_version());
-        if version.is_none_or(|version| {
-            self.trust.is_attested(version) && !self.needs_announcement(version)
-        }) {
+        if version.is_none_or(|version| self.is_complete(version)) {
             return;
         }
         let mut queue = self.queued_anchors.lock();
@@ -633,7 +636,7 @@ impl Certifier {
             } else if started_anchors.len() >= PUBLICATION_WINDOW_SIZE
                 || (backlog_count > PUBLICATION_WINDOW_SIZE && !self.budgets.has_trending_budget())
             {
-                sleep(INITIAL_POLL_INTERVAL).await;
+                sleep(POLL_INTERVAL).await;
             } else if let Some(anchor) = self.take_queued_anchor() {
                 started_anchors.push(anchor);
                 self.certify_anchor(anchor);
@@ -647,19 +650,5 @@ impl Certifier {
         let mut verifiers = self.trust.select_confirmed_verifiers(anchor);
         verifiers.retain(|id| self.trust.is_blocked(id));
         verifiers.len() > 1
-    }
-
-    /// This box has then missed the advertisement, and one request to a verifier will probably suffice.
-    fn is_signed_at_neighbor(&self, anchor: KeyHash) -> bool {
-        !self.env.find_holders(anchor).is_empty()
-    }
-
-    fn has_withheld_block(&self, ids: &[BlockId]) -> bool {
-        let withheld_keys = self.withheld_keys.lock();
-        ids.iter().any(|id| withheld_keys.contains(&id.key))
-    }
-
-    fn has_last_block(&self, template: &Template) -> bool {
-        (template.chain.last()).is_some_and(|id| self.env.store.get(&id.key).is_some())
     }
 }

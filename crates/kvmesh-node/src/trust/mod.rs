@@ -8,8 +8,11 @@ pub mod certification;
 pub mod evidence;
 mod legacy;
 mod ranking;
+mod repair_schedule;
 pub mod servable_blocks;
+mod signer_search;
 pub mod verifier;
+mod withheld_templates;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -158,6 +158,8 @@ pub struct Settings {
     pub corrupt_slice: fn(Bytes) -> Bytes,
     /// After an import, this box's engine fails until its state is erased, as a real one does with NaN.
     pub overflowing_index: Option<usize>,
+    /// These boxes have a context of 256 tokens.
+    pub short_context_indexes: Vec<usize>,
     /// The boxes from this index on have a second invitation, which stays open.
     pub first_batch_size: usize,
     /// The duration of each computation on another thread. With it, no prompt may be tokenized elsewhere.
@@ -176,6 +178,7 @@ impl Default for Settings {
             dishonest_indexes: Vec::new(),
 
             overflowing_index: None,
+            short_context_indexes: Vec::new(),
             first_batch_size: usize::MAX,
             blocking_delay: None,
             corrupt_slice: |slice| [&[!slice[0]], &slice[1..]].concat().into(),
@@ -262,6 +265,9 @@ impl TestMesh {
             is_compact: self.settings.is_compact,
             ..self.settings.engine
         });
+        if self.settings.short_context_indexes.contains(&index) {
+            model.info.context_tokens = 256;
+        }
         model.tokenizer = Arc::new(CountingTokenizer {
             tokenizer: model.tokenizer,
             call_count: self.template_encoding_counts[index].clone(),

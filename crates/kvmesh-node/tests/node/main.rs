@@ -19,6 +19,7 @@ mod privacy;
 mod replication;
 mod serving;
 mod shared_texts;
+mod signature_deadline;
 mod submission;
 mod upgrade;
 mod wrong_state;

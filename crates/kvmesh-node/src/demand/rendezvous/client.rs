@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use derive_new::new;
-use kvmesh_core::attestation::Attestation;
 use kvmesh_core::codec::{decode, encode_versioned};
 use kvmesh_core::fetch::Lookup;
 use kvmesh_core::identity::NodeId;
@@ -63,22 +62,6 @@ impl RendezvousClient {
         let mut boxes = self.trust.select_verifiers(anchor);
         boxes.truncate(RENDEZVOUS_BOX_COUNT);
         boxes
-    }
-
-    pub async fn request_attestations(
-        &self,
-        verifier: NodeId,
-        version: TemplateVersion,
-        own: Attestation,
-        idle_time: Duration,
-    ) -> Option<Reply> {
-        self.call_rendezvous(
-            verifier,
-            version,
-            idle_time.as_secs(),
-            RequestKind::Attest(Box::new(own)),
-        )
-        .await
     }
 
     pub async fn report_withdrawal(&self, version: TemplateVersion) {
@@ -268,7 +251,9 @@ impl RendezvousClient {
         let is_lookup = matches!(kind, RequestKind::Lookup { .. });
         // One late response, as from a peer that is starting, stops distant traffic for a minute.
         let priority = match kind {
-            RequestKind::Attest(_) => Priority::Background,
+            RequestKind::Attest(_) | RequestKind::GetAttestations => Priority::Background,
+            // Without an idle time, it is for a running prompt.
+            RequestKind::Handover { .. } if lookup_id == 0 => Priority::Background,
             _ => Priority::DistantBackground,
         };
         let request = Request {

@@ -25,9 +25,12 @@ pub struct Request {
 /// The receiver counts a use once per `lookup_id`, and keeps a set of attestations. A replay of the
 /// other requests would undo later ones.
 pub fn is_idempotent(payload: &[u8]) -> bool {
-    use RequestKind::{Attest, Lookup, Report};
+    use RequestKind::{Attest, GetAttestations, Lookup, Report};
     decode_versioned(FORMAT_VERSION, payload).is_ok_and(|request: Request| {
-        matches!(request.kind, Lookup { .. } | Report { .. } | Attest(_))
+        matches!(
+            request.kind,
+            Lookup { .. } | Report { .. } | Attest(_) | GetAttestations
+        )
     })
 }
 
@@ -43,16 +46,18 @@ pub enum RequestKind {
     /// `lookup_id` is as in a handover.
     Attest(Box<Attestation>),
     /// The requester was the rendezvous box before an edit of the base or a change of the members.
-    /// It has no lookup, so `lookup_id` holds the seconds since the last use.
+    /// Or it is still computing the template, and needs a verifier. It has no lookup, so `lookup_id` holds the seconds since the last use.
     Handover { use_count: f32 },
     /// The requester's resident stopped sharing the text.
     Withdraw,
+    /// The receiver's summary lists the template, whose signatures the requester lacks. Not in 0.8.0.
+    GetAttestations,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Reply {
     pub hints: Vec<Hint>,
     pub attestations: Vec<Attestation>,
-    /// The receiver is computing the template or, for a lookup, has heard of no holder since its start.
+    /// The receiver is computing the template on time or, for a lookup, has heard of no holder since its start.
     pub is_pending: bool,
 }

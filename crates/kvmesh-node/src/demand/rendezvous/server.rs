@@ -41,6 +41,13 @@ impl RendezvousServer {
         let (template_id, now_s) = (version.id, self.env.get_uptime_s());
         let weight = self.advertisements.get_sample_weight(version, lookup_id) as f64;
         let mut reply = Reply::default();
+        // An advertiser that hands over a text with one user acts for that member (P282), and so does
+        // a box that needs signatures without having used it.
+        let is_for_copy = matches!(kind, RequestKind::Attest(_)) && lookup_id > 0;
+        let sponsor = (self.advertisements.get_index().find_by_id(template_id))
+            .filter(|(signer, _)| *signer == requester || is_for_copy)
+            .and_then(|(_, template)| template.sponsor)
+            .filter(|sponsor| ![requester, self.env.local_id()].contains(sponsor));
 
         let needs_verification = match kind {
             RequestKind::Holding { is_holder } => {
@@ -111,7 +118,8 @@ impl RendezvousServer {
                     true => table.get_idle_time_s(&template_id, now_s),
                     false => lookup_id as f64,
                 };
-                table.adopt_template(template_id, requester, 1.0, idle_time_s, now_s);
+                let user = sponsor.filter(|_| is_for_copy).unwrap_or(requester);
+                table.adopt_template(template_id, user, 1.0, idle_time_s, now_s);
                 drop(table);
                 reply.attestations =
                     self.verifier
@@ -120,6 +128,7 @@ impl RendezvousServer {
             }
             RequestKind::Handover { use_count } => {
                 let idle_time_s = lookup_id as f64;
+                self.advertisements.handle_handover(version, requester);
                 self.advertiser.lock_table().adopt_template(
                     template_id,
                     requester,
@@ -127,7 +136,17 @@ impl RendezvousServer {
                     idle_time_s,
                     now_s,
                 );
+                reply
+                    .attestations
+                    .extend(self.verifier.get_own_attestation(version));
                 true
+            }
+            RequestKind::GetAttestations => {
+                reply.attestations = self
+                    .verifier
+                    .list_served_attestations(version)
+                    .unwrap_or_default();
+                false
             }
             RequestKind::Withdraw if self.advertisements.is_published_version(version) => false,
             RequestKind::Withdraw => {
@@ -144,11 +163,6 @@ impl RendezvousServer {
             }
         };
         if needs_verification {
-            // An advertiser that hands over a text with one user acts for that member (P282).
-            let sponsor = (self.advertisements.get_index().find_by_id(template_id))
-                .filter(|(signer, _)| *signer == requester)
-                .and_then(|(_, template)| template.sponsor)
-                .filter(|sponsor| ![requester, self.env.local_id()].contains(sponsor));
             reply.is_pending |= self
                 .verifier
                 .start_verification(version, requester, sponsor);
