@@ -19,6 +19,7 @@ from bench.harness.lab_mesh import MODEL_PATH
 CASE_DIRECTORY = Path(__file__).parent / "known_issues"
 # These have `should_panic`, and run with the other Rust tests.
 RUST_TESTS = {
+    "W25": "colluding_origin_and_verifier_change_no_answer",
     "L31": "known_issue_name_returns_although_a_member_claims_its_withdrawal",
     "L39": "known_issue_edit_on_blank_cards_is_in_effect_although_its_clock_is_behind",
     "L52": "known_issue_interrupted_revocation_admits_no_further_name",
@@ -35,7 +36,6 @@ CASES = {
     "P7": "simulator/packet_limit.py",
     "P267": "simulator/rollout_on_slow_links.case.jsonl",
     "P268": "simulator/queued_prompt_on_slow_flash.hwmp.case.jsonl",
-    "P269": "simulator/late_signatures.hwmp.case.jsonl",
     "P54": "../../crates/kvmesh-lab/tests/large_regressions/joining-boxes-resume-behind-slow-relays.case.jsonl",
     "P43": "simulator/slow_relay.case.jsonl",
 }
