@@ -47,7 +47,7 @@ That leaves three remedies, and no other:
 1. **Compute every step before answering.** That is the prefill that fetching exists to save.
 2. **Make *S* larger than the number of colluders.** Tolerating *k* takes *k* + 1 computations before the first fetch, and *k* + 1 colluders still succeed. kvmesh has *k* = 1. See the attempt below.
 3. **Test a value more cheaply than by computing it,** with a cryptographic proof or trusted hardware. The boxes have no such hardware, and we know of no proof system for llama.cpp's exact floating-point
-   results that they could run. A test within a tolerance does not suffice, because answers must be identical. This is an engineering limit, not a theorem, and we did not attempt it.
+   results that they could run. A test within a tolerance does not suffice, because answers must be identical. This is an engineering limit, not a theorem. See the calculation below.
 
 ## Attempt: a third signature
 
@@ -60,6 +60,13 @@ On the node's 146 simulated tests, the tests that need two colluders to succeed 
 
 Some of that could be repaired. But each new template needs half as much computation again before its first fetch, an advertisement that 0.6.0 accepts has at most two signatures, and holders on 0.6.0 stop collecting at two.
 And the audit's scenario would still change answers, as would any three members. We did not keep it. It is the next step if two colluders are the threat that matters.
+
+## Calculation: checking the products instead of computing them
+
+The cheapest known test of remedy 3 is Freivalds's: the holder sends the result of every matrix product, and V compares one random projection of each, which takes a small part of the product's time.
+Suppose even that the engine's arithmetic were exact, and that one byte per value sufficed. SmolLM2-135M has 30 layers, each with 576 + 192 + 192 + 576 + 1,536 + 1,536 + 576 = 5,184 such values per token.
+That is 156 KB per token, or 0.16 s on the best link of 8 Mbps. A box computes a token in 0.009 s, so the check takes 17 times as long as the prefill that it should replace.
+Proofs that omit those values need arithmetic in a finite field, and so another engine, whose answers would differ from llama.cpp's. Neither was built.
 
 ## What limits the damage
 
