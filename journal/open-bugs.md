@@ -11,7 +11,6 @@ Most have no test that is expected to fail. [bugs/](bugs/) has a file for those 
 | W78 | If a started box's read takes over 1.8 s, a request for the default model name omits a template of that name, flagged as not current |
 | W402 | With blank cards in two of three boxes and the third cut off, a confirmed template gets a 503 |
 | W406 | A box other than the author, on an old card, can spread a withdrawn name |
-| W550 | A zone that is removed during an outage stays current until it reconnects |
 | W526 | JSON mode's forced `{` can return only the first of several records. A profile lowers one six-tool client's right calls from 265 to 231 of 360 ([measurements](output-rule.md)) |
 | P428 | About 12 % of Home Assistant's commands get a 400 with the default model |
 | H556 | The busiest measured box keeps 19 MB free, without 1,200 members or a full library of marked texts. Registering a text still tokenizes on the async thread |
@@ -29,7 +28,6 @@ The figures are those of 0.8.0, and were not measured again.
 
 | ID | Bug |
 | --- | --- |
-| W403 | Boxes that are cut off together and hear each other, such as a zone without its cable or one side of a partition, insert a replaced text with `is_template_current: true` for as long as the cut lasts. A single cut-off box does so for up to 30 or 50 s |
 | W405 | If an edit's entry spreads and its text is lost with its holders, requests for that template wait 60 s and get a 503, for four minutes (remainder of P89). The box then inserts the previous text, marked as not current |
 | W68 | Remainder, untraced. Among 600 members of which most are off, a reconnected box lacks a confirmed edit after the promised 30 s |
 | H639 | An operator who imports a library floods the mesh, without any fault. With a template every 3 s, 600 boxes send 2,338 control packets/s, and two zones fill a channel to 101 %. With 1,500 boxes, and 120 templates from eight boxes at intervals of 2 s, 106 catalogs are late. With 5,000 boxes and 21 publications a minute through several zones, a command failed after 125 with "only 0 of the 8 required quorum members responded". The guide's "leave a minute between long ones" is no fix |

@@ -12,7 +12,9 @@ use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
 use crate::quorum::{ActiveSets, MIN_COPY_COUNT};
+pub use freshness::{Freshness, LogAges, MAX_LOG_AGE, WithAges, ZoneRole};
 
+mod freshness;
 #[cfg(test)]
 mod histories;
 #[cfg(test)]
@@ -112,6 +114,7 @@ pub struct CurrencyTracker {
     /// The earliest time of the next read for an unknown name, and whether a request waits for it.
     lookup_time: Instant,
     has_pending_lookup: bool,
+    pub freshness: Freshness,
     rng: StdRng,
 }
 
@@ -137,6 +140,7 @@ impl CurrencyTracker {
             has_check: false,
             lookup_time: now,
             has_pending_lookup: false,
+            freshness: Freshness::new(now),
             rng,
         };
         tracker.schedule_read(now);
@@ -145,6 +149,11 @@ impl CurrencyTracker {
 
     pub fn currency(&self) -> Currency {
         self.currency
+    }
+
+    /// Whether responses may call the templates current. Unlike [`Self::currency`], it causes no wait.
+    pub fn are_templates_current(&self, now: Instant) -> bool {
+        self.currency == Currency::Current && !self.freshness.has_expired(now)
     }
 
     pub fn get_current_duration(&self, now: Instant) -> Option<Duration> {
@@ -190,6 +199,7 @@ impl CurrencyTracker {
 
     pub fn record_pause(&mut self, now: Instant) {
         self.start_time = Some(now);
+        self.freshness.record_pause(now);
         self.record_event(Currency::Resumed, now);
     }
 
@@ -257,6 +267,7 @@ impl CurrencyTracker {
         let deadline = min_deadline.max(now + READ_TIMEOUT);
         let number = self.next_read_number;
         self.next_read_number += 1;
+        self.freshness.record_attempt(now);
         let read = Read { number, is_urgent };
         self.schedule = Schedule::Running { read, deadline };
     }
@@ -378,6 +389,9 @@ impl CurrencyTracker {
                 self.lookup_time = now + MIN_LOOKUP_INTERVAL;
                 self.start_read(true, now, now);
             }
+            _ if self.get_renewal_time().is_some_and(|time| time <= now) => {
+                self.start_read(false, now, now);
+            }
             Schedule::Due(_) if self.is_cut_off && !self.is_eager => self.schedule = Schedule::Idle,
             Schedule::Due(time) if time <= now && !self.is_eager && self.is_joining() => {
                 self.schedule_read(now + READ_TIMEOUT);
@@ -417,13 +431,20 @@ impl CurrencyTracker {
         (self.has_pending_lookup && self.currency == Currency::Current).then_some(self.lookup_time)
     }
 
+    fn get_renewal_time(&self) -> Option<Instant> {
+        let is_reading = matches!(self.schedule, Schedule::Running { .. });
+        (self.freshness.get_renewal_time())
+            .filter(|_| self.currency == Currency::Current && !is_reading)
+    }
+
     /// When [`Self::poll_read`] must be called again.
     pub fn poll_timeout(&self) -> Option<Instant> {
         let time = match self.schedule {
             Schedule::Idle => None,
             Schedule::Due(time) | Schedule::Running { deadline: time, .. } => Some(time),
         };
-        time.into_iter().chain(self.get_lookup_time()).min()
+        let times = [time, self.get_lookup_time(), self.get_renewal_time()];
+        times.into_iter().flatten().min()
     }
 
     /// Notes that `read` has merged with a read quorum of `sets`, or with other boxes if those are empty.
@@ -436,6 +457,9 @@ impl CurrencyTracker {
 
     fn finish_read(&mut self, read: Read, now: Instant) {
         self.finished_read_number = self.finished_read_number.max(read.number);
+        if read.number + 1 == self.next_read_number {
+            self.freshness.record_read(self.freshness.attempt_time);
+        }
         self.end_read(read, Currency::Current, now);
     }
 

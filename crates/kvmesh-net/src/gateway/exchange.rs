@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
+use kvmesh_log::currency::WithAges;
 use kvmesh_log::zones::SiteInventory;
 use kvmesh_log::{Change, Entry, Key, Register, Value, ZoneId};
 use kvmesh_platform::Platform;
@@ -90,9 +91,21 @@ impl Gateway {
     }
 
     async fn exchange_entries(&self, peer: NodeId) -> Result<(), ChangeError> {
-        let Some(peer_inventory) = self.push_entries(peer).await? else {
-            return Ok(());
-        };
+        let request_time = Instant::now().into_std();
+        let WithAges { response, ages } = self.push_entries(peer).await?;
+        if let Some(peer_inventory) = response {
+            self.fetch_entries(peer, &peer_inventory).await?;
+        }
+        (self.mesh.currency())
+            .update_freshness(|freshness| freshness.record_gateway_ages(ages, request_time));
+        Ok(())
+    }
+
+    async fn fetch_entries(
+        &self,
+        peer: NodeId,
+        peer_inventory: &SiteInventory,
+    ) -> Result<(), ChangeError> {
         let mut inventory = self.create_inventory();
         while !(peer_inventory.ids.is_subset(&inventory.ids) && inventory.missing_blobs.is_empty())
         {
@@ -114,15 +127,16 @@ impl Gateway {
     pub(super) async fn push_entries(
         &self,
         peer: NodeId,
-    ) -> Result<Option<SiteInventory>, ChangeError> {
+    ) -> Result<WithAges<Option<SiteInventory>>, ChangeError> {
         let message = Message::Compare(self.create_inventory().compute_digest());
-        let Some::<SiteInventory>(mut inventory) = self.call_peer(peer, &message).await? else {
-            return Ok(None);
-        };
-        while let Some(change) = self.collect_batch(&mut inventory).await {
+        let mut comparison: WithAges<Option<SiteInventory>> =
+            self.call_peer(peer, &message).await?;
+        while let Some(inventory) = &mut comparison.response
+            && let Some(change) = self.collect_batch(inventory).await
+        {
             self.call_peer::<()>(peer, &Message::Store(change)).await?;
         }
-        Ok(Some(inventory))
+        Ok(comparison)
     }
 
     pub(super) fn create_inventory(&self) -> SiteInventory {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::NodeId;
+use kvmesh_log::currency::WithAges;
 use kvmesh_log::zones::SiteInventory;
 use kvmesh_log::{BlobRef, Change, Entry, EntryId, Key};
 use kvmesh_platform::Platform;
@@ -134,7 +135,7 @@ impl Gateway {
     /// Returns the digest of the inventory of `peer` once this box has all edits in it.
     async fn pull_edits(&self, id: NodeId, peer: FormerMember) -> Result<Digest, ChangeError> {
         let message = Message::Compare(peer.pulled_digest);
-        let response = self.call_former_member(id, peer, &message).await?;
+        let WithAges { response, .. } = self.call_former_member(id, peer, &message).await?;
         let Some::<SiteInventory>(mut inventory) = response else {
             return Ok(peer.pulled_digest);
         };

@@ -27,7 +27,8 @@ pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(120);
 /// Each is answered with a `Result` whose error is a [`ChangeError`].
 #[derive(Serialize, Deserialize)]
 pub(super) enum Message {
-    /// The response is the receiver's `Option<SiteInventory>`, which is `None` for this digest.
+    /// The response is the receiver's `Option<SiteInventory>`, which is `None` for this digest, with
+    /// its ages.
     Compare(Digest),
     /// Has site-wide entries and their blobs.
     Store(EncodedChange),

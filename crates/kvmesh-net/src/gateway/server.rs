@@ -7,6 +7,7 @@ use futures::future::BoxFuture;
 use futures::stream::{FuturesUnordered, StreamExt};
 use kvmesh_core::codec::{decode, encode};
 use kvmesh_core::identity::NodeId;
+use kvmesh_log::currency::{LogAges, WithAges};
 use kvmesh_log::zones::is_zone_linked;
 use tokio::time::timeout;
 
@@ -15,7 +16,7 @@ use super::messages::{
     CALL_TIMEOUT, KEEP_ALIVE_INTERVAL, MAX_REQUEST_BYTES, Message, STALL_TIMEOUT,
 };
 use crate::operator::{ChangeError, ChangeTarget, Request, Response};
-use crate::transport::{Service, Stream};
+use crate::transport::{MIN_PROTOCOL_VERSION, Service, Stream};
 
 /// Bounds the memory of the requests. Further streams are reset.
 const MAX_CALL_COUNT: usize = 48;
@@ -42,8 +43,9 @@ impl Gateway {
     async fn serve_call(&self, mut stream: Stream) -> Option<()> {
         let read = stream.read_frame(MAX_REQUEST_BYTES, STALL_TIMEOUT);
         let message = decode(&timeout(CALL_TIMEOUT, read).await.ok()?.ok()??).ok()?;
+        let is_peer_upgraded = stream.get_protocol_version() > Some(MIN_PROTOCOL_VERSION);
         // It may write to flash, so it runs to its end even if the stream fails.
-        let mut answer = pin!(self.answer_message(stream.peer(), message));
+        let mut answer = pin!(self.answer_message(stream.peer(), is_peer_upgraded, message));
         let response = loop {
             match timeout(KEEP_ALIVE_INTERVAL, &mut answer).await {
                 Ok(response) => break response,
@@ -57,12 +59,19 @@ impl Gateway {
         timeout(CALL_TIMEOUT, send_response).await.ok()?.ok()
     }
 
-    async fn answer_message(&self, peer: NodeId, message: Message) -> Vec<u8> {
+    async fn answer_message(
+        &self,
+        peer: NodeId,
+        is_peer_upgraded: bool,
+        message: Message,
+    ) -> Vec<u8> {
         match message {
             Message::Compare(digest) => {
+                let ages = self.get_ages().filter(|_| is_peer_upgraded);
                 let inventory = self.create_inventory();
                 let is_equal = digest == inventory.compute_digest();
-                encode(&Ok::<_, ChangeError>((!is_equal).then_some(inventory)))
+                let response = (!is_equal).then_some(inventory);
+                encode(&Ok::<_, ChangeError>(WithAges { response, ages }))
             }
             Message::Store(change) => encode(&self.store_change(change).await),
             // A box of this zone asks only one that it has excluded. The stream has passed the gate.
@@ -80,6 +89,15 @@ impl Gateway {
             }),
             Message::Command(request) => encode(&self.answer_command(peer, request).await),
         }
+    }
+
+    /// Returns `None` while this zone has a box of 0.8.0. A box that is not current has no age to
+    /// report, because it withholds the entries whose texts it may not send.
+    fn get_ages(&self) -> Option<LogAges> {
+        let currency = self.mesh.currency();
+        let ages = currency.is_current().then(|| currency.get_ages());
+        (currency.access_tracker(|tracker, _| tracker.freshness.is_zone_upgraded()))
+            .then(|| ages.unwrap_or_default())
     }
 
     async fn answer_command(

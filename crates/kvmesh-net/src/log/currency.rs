@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use kvmesh_log::currency::{Arrival, Currency, CurrencyTracker, Wait};
+use kvmesh_log::currency::{Arrival, Currency, CurrencyTracker, Freshness, LogAges, Wait};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use tokio::sync::Notify;
@@ -80,6 +80,21 @@ impl CurrencyMonitor {
 
     pub fn is_current(&self) -> bool {
         self.get_currency() == Currency::Current
+    }
+
+    pub fn are_templates_current(&self) -> bool {
+        self.check_heartbeat();
+        self.access_tracker(|tracker, now| tracker.are_templates_current(now))
+    }
+
+    pub fn get_ages(&self) -> LogAges {
+        self.check_heartbeat();
+        self.access_tracker(|tracker, now| tracker.freshness.get_ages(now))
+    }
+
+    /// Also wakes the task that reads, which then renews the box's role in its zone.
+    pub(crate) fn update_freshness(&self, function: impl FnOnce(&mut Freshness)) {
+        self.update_tracker(|tracker, _| function(&mut tracker.freshness));
     }
 
     pub fn get_current_duration(&self) -> Option<Duration> {

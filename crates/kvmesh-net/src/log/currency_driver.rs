@@ -9,12 +9,15 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::trace::Event;
-use kvmesh_log::currency::{Currency, Read, compute_substitute_count, needs_join_address};
-use kvmesh_log::zones::is_zone_linked;
+use kvmesh_log::currency::{
+    Currency, Read, ZoneRole, compute_substitute_count, needs_join_address,
+};
+use kvmesh_log::zones::{Zone, is_zone_linked};
 use kvmesh_log::{Key, ZoneId};
 use tokio::time::{sleep, sleep_until};
 
 use super::{Log, QUORUM_TIMEOUT, ReadOutcome};
+use crate::transport::MIN_PROTOCOL_VERSION;
 
 /// After this time without a quorum or a join address, other boxes may stand in for them.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -53,8 +56,10 @@ impl CurrencyDriver {
             let update = monitor.wait_for_update();
             let member_count = self.log.directory().list_members().len();
             let has_yet_to_join = self.log.directory().has_yet_to_join();
+            let role = self.get_role();
             let (read, deadline) = monitor.access_tracker(|tracker, now| {
                 tracker.set_membership(member_count, has_yet_to_join);
+                tracker.freshness.set_role(role, now);
                 (tracker.poll_read(now), tracker.poll_timeout())
             });
             if read != running_read {
@@ -68,6 +73,22 @@ impl CurrencyDriver {
                 Some(()) = timer => {}
                 Some(()) = &mut task => {}
             }
+        }
+    }
+
+    fn get_role(&self) -> ZoneRole {
+        let (log, id) = (&self.log, self.log.local_id());
+        let is_first_zone = log.zone() == ZoneId::FIRST;
+        let first_zone = log.read(|register| Zone::from_register(register, ZoneId::FIRST));
+        let members = log.directory().list_members();
+        ZoneRole {
+            is_first_zone,
+            // The ages of all other zones count from those of the first one's gateways.
+            is_renewing: log.get_active_sets().collect_members().contains(&id)
+                || first_zone.is_some_and(|zone| zone.has_gateway(&id)),
+            jitter: id.0[0],
+            is_zone_upgraded: (members.iter())
+                .all(|member| member.protocol_version > MIN_PROTOCOL_VERSION),
         }
     }
 

@@ -106,7 +106,7 @@ impl PullSource for EntrySource<'_> {
             ]);
         }
         let request = self.log.request_listing(self.peer, ranges[0], self.policy);
-        let response = self.time_request(request).await?;
+        let response = self.time_request(request).await?.response;
         self.state.lock().summary = Some(response.summary);
         Some(Vec::from_iter(response.listing))
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kvmesh_core::codec::decode;
 use kvmesh_core::identity::{NodeId, PublicKey};
+use kvmesh_log::currency::{LogAges, WithAges};
 use kvmesh_log::sync::{PeerState, Request, Summary};
 use kvmesh_log::{BlobRef, Entry, InsertError, Insertion, Key, Register, ZoneId, roster};
 use kvmesh_platform::Platform;
@@ -21,7 +22,7 @@ use super::task_state::{
     EncodingCache, PendingPushes, SharedMerges, StoreQueues, StoredLog, TemplateTexts, WitnessCheck,
 };
 use super::withholding::WithheldTexts;
-use crate::transport::{Service, Transport};
+use crate::transport::{MIN_PROTOCOL_VERSION, Service, Transport};
 
 #[derive(Debug, thiserror::Error)]
 pub enum AppendError {
@@ -225,6 +226,28 @@ impl Log {
     pub(crate) fn handle_summary(&self, peer: NodeId, summary: &Summary) {
         self.lock_replica().handle_summary(peer, summary, &[]);
         self.inner.driver_wakeup.notify_one();
+    }
+
+    /// `response` has the summary of this log for `peer`.
+    pub(crate) fn attach_ages<T>(&self, peer: &NodeId, response: T) -> WithAges<T> {
+        let version = self.transport().get_protocol_version(peer);
+        let ages = (version > Some(MIN_PROTOCOL_VERSION)).then(|| self.inner.currency.get_ages());
+        WithAges { response, ages }
+    }
+
+    /// Adopts the `ages` of `peer` if this box lacks nothing of its `summary`, which has answered a
+    /// request of `request_time`. Otherwise a pull follows, which has them too.
+    pub(crate) fn handle_ages(
+        &self,
+        peer: &NodeId,
+        summary: &Summary,
+        ages: Option<LogAges>,
+        request_time: Instant,
+    ) {
+        let is_covered = self.lock_replica().machine.covers(peer, &summary.digest);
+        let ages = ages.filter(|_| is_covered).unwrap_or_default();
+        (self.inner.currency)
+            .update_freshness(|freshness| freshness.record_ages(ages, request_time.into_std()));
     }
 
     /// Call after a change of the member list.

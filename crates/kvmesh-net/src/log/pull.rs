@@ -4,9 +4,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
+use kvmesh_log::currency::WithAges;
 use kvmesh_log::sync::{IdRange, ListResponse, PeerState, Request};
 use kvmesh_log::{EntryId, Register};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::calls::CallPolicy;
 use super::entry_source::EntrySource;
@@ -122,7 +123,11 @@ impl Log {
             } else {
                 policy
             };
-            let root = self
+            let request_time = Instant::now();
+            let WithAges {
+                response: root,
+                ages,
+            } = self
                 .request_listing(peer, IdRange::default(), root_policy)
                 .await?;
             let (state, summary) = (root.state, root.summary.clone());
@@ -153,6 +158,8 @@ impl Log {
                 let mut replica = self.lock_replica();
                 replica.handle_summary(peer, &summary, &[]);
                 replica.machine.record_listing(peer, summary.digest);
+                drop(replica);
+                self.handle_ages(&peer, &summary, ages, request_time);
                 self.inner.driver_wakeup.notify_one();
                 return Some(state);
             }
@@ -165,7 +172,7 @@ impl Log {
         peer: NodeId,
         range: IdRange,
         policy: CallPolicy,
-    ) -> Option<ListResponse> {
+    ) -> Option<WithAges<ListResponse>> {
         let summary = self.create_summary(peer);
         self.call_peer(peer, &Request::List { summary, range }, policy)
             .await

@@ -64,7 +64,7 @@ impl Log {
                         listing: is_different.then(|| Listing::create(&replica.register, range)),
                     };
                     drop(replica);
-                    responder.respond(&encode(&response));
+                    responder.respond(&encode(&self.attach_ages(&peer, response)));
                 }
                 Request::ListRoster(range) => {
                     let ids = self.read(roster::list_ids);

@@ -7,6 +7,7 @@ use std::time::Duration;
 use kvmesh_control::protocol::{CompareResponse, Digests, Request};
 use kvmesh_control::reconcile::{Message, Purpose};
 use kvmesh_core::identity::NodeId;
+use kvmesh_log::currency::WithAges;
 use kvmesh_records::SetKind;
 use tokio::time::{Instant, sleep};
 
@@ -153,7 +154,10 @@ impl Comparer {
             last_set,
             digests,
         };
-        let response: CompareResponse = self.replica.call_peer(peer, &request, policy).await?;
+        let request_time = Instant::now();
+        let WithAges::<CompareResponse> { response, ages } =
+            self.replica.call_peer(peer, &request, policy).await?;
+        (self.log).handle_ages(&peer, &response.digests.log, ages, request_time);
         self.membership
             .record_observed_address(peer, response.observed_address);
         if !response.is_starting {
@@ -166,6 +170,16 @@ impl Comparer {
     }
 
     pub(super) fn answer_comparison(
+        &self,
+        peer: NodeId,
+        last_set: SetKind,
+        digests: &Digests,
+    ) -> WithAges<CompareResponse> {
+        let response = self.create_response(peer, last_set, digests);
+        self.log.attach_ages(&peer, response)
+    }
+
+    fn create_response(
         &self,
         peer: NodeId,
         last_set: SetKind,

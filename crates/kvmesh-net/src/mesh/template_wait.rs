@@ -66,7 +66,7 @@ impl Mesh {
         let has_text = timeout_at(deadline.max(Instant::now() + POLL_INTERVAL), text_wait).await;
         Ok(has_text.map_err(|_| TextTimeout)?
             && is_checked
-            && currency.is_current()
+            && currency.are_templates_current()
             && !self.names().is_undecided(name))
     }
 

@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use kvmesh_core::identity::NodeId;
+use quinn::crypto::rustls::HandshakeData;
 use quinn::{RecvStream, SendStream};
 use tokio::time::Instant;
 use tokio_util::codec::{Decoder, LengthDelimitedCodec};
 
 use super::pool::{PooledConnection, close_connection};
 use super::service::{Service, TransportError};
+use super::version::parse_alpn_protocol;
 
 const LENGTH_PREFIX_BYTES: usize = size_of::<u32>();
 /// quinn frees send buffer only in whole chunks, so a chunk of the buffer's size would drain the link.
@@ -69,6 +71,12 @@ impl Stream {
 
     pub fn peer(&self) -> NodeId {
         self.entry.peer
+    }
+
+    /// The version that the connection's handshake has selected.
+    pub fn get_protocol_version(&self) -> Option<u8> {
+        let data = self.entry.connection.handshake_data()?;
+        parse_alpn_protocol(&data.downcast::<HandshakeData>().ok()?.protocol?)
     }
 
     /// Sends one length-prefixed frame. Waits while the send buffer (at most 192 KB) is full, so that

@@ -34,3 +34,9 @@ impl VersionRange {
             .collect()
     }
 }
+
+/// The inverse of [`VersionRange::list_alpn_protocols`].
+pub(super) fn parse_alpn_protocol(protocol: &[u8]) -> Option<u8> {
+    let version = protocol.strip_prefix(b"kvmesh/")?;
+    str::from_utf8(version).ok()?.parse().ok()
+}

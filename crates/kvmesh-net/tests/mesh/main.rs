@@ -11,6 +11,7 @@ mod dishonest_member;
 mod former_members;
 mod freshness;
 mod join_addresses;
+mod log_ages;
 mod log_sync;
 mod lossy_join;
 mod lossy_links;

@@ -21,6 +21,8 @@ use parking_lot::Mutex;
 use crate::cluster::{
     Cluster, create_key_pair, create_random_text, has_template_text, run_with_seeds, sleep_seconds,
 };
+use crate::log_ages::expect_responses;
+use crate::requests;
 
 const ZONE_NAMES: [&str; 3] = ["main", "east", "west"];
 const ZONE_SIZE: usize = 4;
@@ -339,6 +341,28 @@ fn zone_that_is_removed_without_its_cable_learns_of_that_and_of_nothing_else() {
         cluster.network.apply_fault(&LinkFault::Heal);
         (cluster.wait_until(EAST, 60, |mesh| !mesh.currency().is_current())).await;
         wait_for_text(&cluster, EAST, "second").await;
+    });
+}
+
+/// Bugs W403 and W550.
+#[test]
+fn zone_without_its_cable_stops_calling_its_text_current() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_site(seed).await;
+        expect_responses(&cluster, 0..BOX_COUNT, requests::Response::Current, 2).await;
+        sleep_seconds(1000).await;
+        expect_responses(&cluster, 0..BOX_COUNT, requests::Response::Current, 0).await;
+        (cluster.network).apply_fault(&LinkFault::Partition(EAST.collect()));
+        sleep_seconds(600).await;
+        // Its own read tells nothing about the site, and must not renew its zone.
+        start_zone_box(&mut cluster, EAST.start).await;
+        sleep_seconds(301).await;
+        expect_responses(&cluster, EAST.skip(1), requests::Response::NotCurrent, 0).await;
+        let other_indices = (0..BOX_COUNT).filter(|index| !EAST.contains(index));
+        expect_responses(&cluster, other_indices, requests::Response::Current, 0).await;
+        cluster.network.apply_fault(&LinkFault::Heal);
+        sleep_seconds(90).await;
+        expect_responses(&cluster, EAST, requests::Response::Current, 0).await;
     });
 }
 

@@ -405,7 +405,7 @@ impl Node {
             None if base_model.is_some() => self.check_mesh_files().err().map(|_| false),
             None => self.check_mesh_files().map(|()| None)?,
             Some(mesh) if name.is_empty() || self.is_unused_default_name(mesh, name) => {
-                Some(mesh.currency().is_current())
+                Some(mesh.currency().are_templates_current())
             }
             Some(mesh) => {
                 let is_base = base_model.is_some();

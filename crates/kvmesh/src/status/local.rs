@@ -5,8 +5,9 @@ use std::sync::Arc;
 use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::{NodeId, PublicKey};
 use kvmesh_engine::StateReuse;
+use kvmesh_log::currency::MAX_LOG_AGE;
 use kvmesh_log::zones::is_zone_linked;
-use kvmesh_net::log::Currency;
+use kvmesh_net::log::{Currency, CurrencyMonitor};
 use kvmesh_net::mesh::{MAX_BOXES_PER_OPEN_INVITATION, MAX_MEMBER_COUNT, Mesh};
 use kvmesh_node::NodeStatus;
 use serde::{Deserialize, Serialize};
@@ -268,7 +269,7 @@ fn find_membership_problem(
             return (expects_peers && is_alone)
                 .then(|| Problem::new(ProblemKind::NotJoined, summary))
                 .or_else(|| find_link_problem(mesh))
-                .or_else(|| find_currency_problem(mesh.currency().get_currency()));
+                .or_else(|| find_currency_problem(&mesh.currency()));
         }
     };
     Some(Problem::new(ProblemKind::NotAdmitted, summary))
@@ -281,8 +282,16 @@ fn find_link_problem(mesh: &Mesh) -> Option<Problem> {
         .then(|| Problem::new(ProblemKind::ZoneNotLinked, summary))
 }
 
-fn find_currency_problem(currency: Currency) -> Option<Problem> {
-    let event = match currency {
+fn find_currency_problem(monitor: &CurrencyMonitor) -> Option<Problem> {
+    let event = match monitor.get_currency() {
+        Currency::Current if !monitor.are_templates_current() => {
+            let summary = format!(
+                "This box is not current: it has had no sign of its quorum, or of the first zone's, for {} minutes, \
+                 so its templates may be outdated",
+                MAX_LOG_AGE.as_secs() / 60
+            );
+            return Some(Problem::new(ProblemKind::NotCurrent, summary));
+        }
         // Every building begins without a set, so that is only a quorum warning.
         Currency::Current | Currency::WithoutQuorumSet => return None,
         Currency::Starting => "it started",

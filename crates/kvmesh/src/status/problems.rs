@@ -71,7 +71,7 @@ impl ProblemKind {
             Self::ZoneNotLinked => ("Zone not linked",
                 "The operator checks `kvmesh zone list`, and closes the zone's invitation."),
             Self::NotCurrent => ("Templates not checked",
-                "It answers with the texts that it has, and keeps trying. Check its Wi-Fi. If that works, too many quorum members are off, which the operator's `kvmesh status --building` lists."),
+                "It answers with the texts that it has, and keeps trying. Check its Wi-Fi. If that works, too many quorum members are off, or the first zone is unreachable, which the operator's `kvmesh status --building` lists."),
             Self::WrongState => ("Sent wrong state",
                 "One report can be false; if several boxes agree, run `kvmesh revoke`."),
             Self::Unreachable => ("Does not answer",

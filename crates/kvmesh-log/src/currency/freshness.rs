@@ -1,0 +1,152 @@
+//! Bounds how long boxes that are cut off together call their templates current.
+//!
+//! A log that has merged with a read quorum has every change that was confirmed before that read, and
+//! so does each log that has merged with it. The quorum's members read periodically, and responses
+//! carry the age of that read. Its receiver counts from its own request, so no relay lowers an age and
+//! no clocks are compared. See journal/bugs/W403-cut-off-together.md.
+
+use std::time::{Duration, Instant};
+
+use kvmesh_core::codec::deserialize_trailing_field;
+use serde::{Deserialize, Serialize};
+
+#[cfg(test)]
+mod tests;
+
+/// A box with an older log does not call its templates current.
+pub const MAX_LOG_AGE: Duration = Duration::from_secs(15 * 60);
+/// With its jitter, it leaves the comparisons three quarters of [`MAX_LOG_AGE`].
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(180);
+
+/// The sender has every change that was confirmed more than this long ago. Rounded up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogAges {
+    /// For the entries of its zone's quorum.
+    pub zone_age_s: Option<u16>,
+    /// For the site-wide entries. Only the first zone takes part in every confirmation, because a
+    /// command can remove any other.
+    pub site_age_s: Option<u16>,
+}
+
+/// A response that describes the sender's log.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WithAges<T> {
+    pub response: T,
+    /// `None` from and to a box of 0.8.0.
+    #[serde(
+        skip_serializing_if = "Option::is_none",
+        deserialize_with = "deserialize_trailing_field"
+    )]
+    pub ages: Option<LogAges>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ZoneRole {
+    pub is_first_zone: bool,
+    /// Whether this box reads periodically, so that its age spreads to the others.
+    pub is_renewing: bool,
+    /// Differs between boxes, so that the first one's read spares the others theirs.
+    pub jitter: u8,
+    /// Whether every member relays ages, which boxes of 0.8.0 do not. Until then no log expires.
+    pub is_zone_upgraded: bool,
+}
+
+pub struct Freshness {
+    role: ZoneRole,
+    /// The times from which [`LogAges`] count.
+    zone_time: Option<Instant>,
+    site_time: Option<Instant>,
+    /// Of the last start or pause. A suspend stops the clock, so earlier times tell no age.
+    reset_time: Instant,
+    /// No log expires within [`MAX_LOG_AGE`] of it. It is not relayed, or else restarts would keep a
+    /// whole zone current.
+    grace_time: Instant,
+    /// Of the start of the last read.
+    pub(super) attempt_time: Instant,
+}
+
+impl Freshness {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            role: ZoneRole::default(),
+            zone_time: None,
+            site_time: None,
+            reset_time: now,
+            grace_time: now,
+            attempt_time: now,
+        }
+    }
+
+    pub fn set_role(&mut self, role: ZoneRole, now: Instant) {
+        if !self.role.is_zone_upgraded {
+            self.grace_time = now;
+        }
+        self.role = role;
+    }
+
+    pub(super) fn record_pause(&mut self, now: Instant) {
+        (self.zone_time, self.site_time) = (None, None);
+        (self.reset_time, self.grace_time) = (now, now);
+    }
+
+    pub(super) fn record_attempt(&mut self, now: Instant) {
+        self.attempt_time = now;
+    }
+
+    pub(super) fn record_read(&mut self, start_time: Instant) {
+        let ages = LogAges {
+            zone_age_s: Some(0),
+            site_age_s: self.role.is_first_zone.then_some(0),
+        };
+        self.record_ages(ages, start_time);
+    }
+
+    /// Call once this box has the entries of a member of its zone, which has reported `ages` in
+    /// response to a request of `request_time`.
+    pub fn record_ages(&mut self, ages: LogAges, request_time: Instant) {
+        if request_time < self.reset_time {
+            return;
+        }
+        let compute_time =
+            |age_s: Option<u16>| request_time.checked_sub(Duration::from_secs(age_s?.into()));
+        self.zone_time = self.zone_time.max(compute_time(ages.zone_age_s));
+        self.site_time = self.site_time.max(compute_time(ages.site_age_s));
+    }
+
+    /// Like [`Self::record_ages`], for a gateway of another zone. One that reports no ages, because
+    /// its zone has boxes of 0.8.0, counts as up to date.
+    pub fn record_gateway_ages(&mut self, ages: Option<LogAges>, request_time: Instant) {
+        let ages = LogAges {
+            zone_age_s: None,
+            site_age_s: ages.map_or(Some(0), |ages| ages.site_age_s),
+        };
+        self.record_ages(ages, request_time);
+    }
+
+    pub fn is_zone_upgraded(&self) -> bool {
+        self.role.is_zone_upgraded
+    }
+
+    pub fn get_ages(&self, now: Instant) -> LogAges {
+        let compute_age_s = |time: Option<Instant>| {
+            u16::try_from((now - time?).as_nanos().div_ceil(1_000_000_000)).ok()
+        };
+        LogAges {
+            zone_age_s: compute_age_s(self.zone_time),
+            site_age_s: compute_age_s(self.site_time),
+        }
+    }
+
+    pub fn has_expired(&self, now: Instant) -> bool {
+        let time = self.zone_time.min(self.site_time);
+        let time = time.map_or(self.grace_time, |time| time.max(self.grace_time));
+        self.role.is_zone_upgraded && now - time > MAX_LOG_AGE
+    }
+
+    /// A failed read is repeated no sooner than a successful one.
+    pub(super) fn get_renewal_time(&self) -> Option<Instant> {
+        let time = self.zone_time.max(Some(self.attempt_time))?;
+        let interval = RENEWAL_INTERVAL + RENEWAL_INTERVAL / 4 * self.role.jitter.into() / 256;
+        (self.role.is_renewing && self.role.is_zone_upgraded).then(|| time + interval)
+    }
+}
