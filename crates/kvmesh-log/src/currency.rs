@@ -5,13 +5,18 @@
 //! result just ends waits. Reads are numbered, so that their order needs no clock.
 //! See journal/quorum-reads.md.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use kvmesh_core::identity::NodeId;
 use rand::RngExt;
 use rand::rngs::StdRng;
 use serde::{Deserialize, Serialize};
 
-use crate::quorum::{ActiveSets, MIN_COPY_COUNT};
+use crate::quorum::{
+    ActiveSets, MIN_COPY_COUNT, compute_handover_size, compute_read_size, compute_write_size,
+};
+use crate::sync::PeerState;
 pub use freshness::{Freshness, LogAges, MAX_LOG_AGE, WithAges, ZoneRole};
 
 mod freshness;
@@ -85,6 +90,10 @@ pub struct CurrencyTracker {
     currency: Currency,
     /// When `currency` was last set.
     change_time: Instant,
+    /// Of the last start, pause, outage or first set.
+    event_time: Instant,
+    /// Whether each read since then could have missed a handover.
+    is_inconclusive: bool,
     /// Of the last start or pause, until a read has covered it.
     start_time: Option<Instant>,
     start_timeout: Duration,
@@ -123,6 +132,8 @@ impl CurrencyTracker {
         let mut tracker = Self {
             currency: Currency::Starting,
             change_time: now,
+            event_time: now,
+            is_inconclusive: false,
             start_time: Some(now),
             start_timeout: START_TIMEOUT,
             is_eager: false,
@@ -153,7 +164,14 @@ impl CurrencyTracker {
 
     /// Whether responses may call the templates current. Unlike [`Self::currency`], it causes no wait.
     pub fn are_templates_current(&self, now: Instant) -> bool {
-        self.currency == Currency::Current && !self.freshness.has_expired(now)
+        self.currency == Currency::Current
+            && !self.may_lack_handover()
+            && !self.freshness.has_expired(now)
+    }
+
+    /// A peer that has had a conclusive read since the last event ends that state too.
+    pub fn may_lack_handover(&self) -> bool {
+        self.is_inconclusive && !self.freshness.has_changes_until(self.event_time)
     }
 
     pub fn get_current_duration(&self, now: Instant) -> Option<Duration> {
@@ -220,7 +238,8 @@ impl CurrencyTracker {
     fn record_event(&mut self, currency: Currency, now: Instant) {
         self.currency = currency;
         self.is_cut_off = currency == Currency::AfterOutage;
-        self.change_time = now;
+        (self.change_time, self.event_time) = (now, now);
+        self.is_inconclusive = false;
         self.required_read_number = self.next_read_number;
         self.urgent_read_time = None;
         self.has_check = false;
@@ -251,7 +270,10 @@ impl CurrencyTracker {
     /// With sharing off no request may start a read, so only periodic ones prove that a name is absent.
     fn schedule_periodic_read(&mut self, now: Instant) {
         self.schedule = Schedule::Idle;
-        if self.is_eager && self.currency == Currency::Current {
+        if self.may_lack_handover() {
+            let delay = (now - self.event_time).clamp(MIN_LOOKUP_INTERVAL, MAX_RETRY_DELAY);
+            self.schedule = Schedule::Due(now + delay);
+        } else if self.is_eager && self.currency == Currency::Current {
             let period = MIN_READ_PERIOD.max(READ_PERIOD_PER_MEMBER * self.member_count as u32);
             self.schedule = Schedule::Due(now + period.mul_f64(self.rng.random_range(1.0..1.25)));
         }
@@ -455,6 +477,14 @@ impl CurrencyTracker {
         }
     }
 
+    /// For a read quorum for which [`is_read_conclusive`] is false. The box then waits for nothing,
+    /// but flags its answers and proves no absence.
+    pub fn handle_inconclusive_read(&mut self, read: Read, now: Instant) {
+        self.is_inconclusive |=
+            read.number >= self.required_read_number && self.currency != Currency::Current;
+        self.end_read(read, Currency::Current, now);
+    }
+
     fn finish_read(&mut self, read: Read, now: Instant) {
         self.finished_read_number = self.finished_read_number.max(read.number);
         if read.number + 1 == self.next_read_number {
@@ -495,6 +525,23 @@ impl CurrencyTracker {
     fn release_waits(&mut self, read: Read) {
         self.released_read_number = self.released_read_number.max(read.number);
     }
+}
+
+/// Whether the read quorum `responses` has found every handover despite one restored card. Two members
+/// of three hand over, so a read of two can share only one with them. That suffices if it has a
+/// verified log. See
+/// journal/bugs/W870-closure-hands-over-with-two.md.
+pub fn is_read_conclusive(sets: &ActiveSets, responses: &BTreeMap<NodeId, PeerState>) -> bool {
+    sets.sets.iter().all(|set| {
+        let set_size = set.members.len();
+        let count_members = |is_counted: fn(&&PeerState) -> bool| {
+            let states = set.members.iter().filter_map(|id| responses.get(id));
+            states.filter(is_counted).count()
+        };
+        compute_handover_size(set_size) == compute_write_size(set_size)
+            || count_members(|state| !state.has_unread_segment) == set_size
+            || count_members(|state| state.has_verified_log) >= compute_read_size(set_size)
+    })
 }
 
 /// Whether a read must first merge with the box at a join address. An old or blank card can know no

@@ -63,6 +63,7 @@ pub struct Freshness {
     grace_time: Instant,
     /// Of the start of the last read.
     pub(super) attempt_time: Instant,
+    has_verified_log: bool,
 }
 
 impl Freshness {
@@ -74,6 +75,7 @@ impl Freshness {
             reset_time: now,
             grace_time: now,
             attempt_time: now,
+            has_verified_log: false,
         }
     }
 
@@ -111,6 +113,17 @@ impl Freshness {
             |age_s: Option<u16>| request_time.checked_sub(Duration::from_secs(age_s?.into()));
         self.zone_time = self.zone_time.max(compute_time(ages.zone_age_s));
         self.site_time = self.site_time.max(compute_time(ages.site_age_s));
+        self.has_verified_log |= self.has_changes_until(self.reset_time);
+    }
+
+    /// Whether the log has every change that its zone confirmed before `time`.
+    pub(super) fn has_changes_until(&self, time: Instant) -> bool {
+        self.zone_time >= Some(time)
+    }
+
+    /// Whether the log has all that this box stored before its start, whichever card it has.
+    pub fn has_verified_log(&self) -> bool {
+        self.has_verified_log
     }
 
     /// Like [`Self::record_ages`], for a gateway of another zone. One that reports no ages, because

@@ -120,6 +120,8 @@ pub struct PeerState {
     pub has_unread_segment: bool,
     /// Such a member has yet to ask other boxes whether a recovery has replaced its set.
     pub is_asking_witnesses: bool,
+    /// Whether the peer has caught up since its start, so that its card has hidden nothing.
+    pub has_verified_log: bool,
     /// How long the peer has been current, if it is.
     pub current_duration: Option<Duration>,
 }
@@ -131,13 +133,15 @@ const VOTER_FLAG: u8 = 1;
 const SAVE_FAILING_FLAG: u8 = 2;
 const UNREAD_SEGMENT_FLAG: u8 = 4;
 const ASKING_WITNESSES_FLAG: u8 = 8;
+const VERIFIED_LOG_FLAG: u8 = 128;
 
 impl From<PeerState> for EncodedPeerState {
     fn from(state: PeerState) -> Self {
         let flags = u8::from(state.is_voter) * VOTER_FLAG
             + u8::from(state.is_save_failing) * SAVE_FAILING_FLAG
             + u8::from(state.has_unread_segment) * UNREAD_SEGMENT_FLAG
-            + u8::from(state.is_asking_witnesses) * ASKING_WITNESSES_FLAG;
+            + u8::from(state.is_asking_witnesses) * ASKING_WITNESSES_FLAG
+            + u8::from(state.has_verified_log) * VERIFIED_LOG_FLAG;
         (flags, state.current_duration)
     }
 }
@@ -149,6 +153,7 @@ impl From<EncodedPeerState> for PeerState {
             is_save_failing: flags & SAVE_FAILING_FLAG != 0,
             has_unread_segment: flags & UNREAD_SEGMENT_FLAG != 0,
             is_asking_witnesses: flags & ASKING_WITNESSES_FLAG != 0,
+            has_verified_log: flags & VERIFIED_LOG_FLAG != 0,
             current_duration,
         }
     }

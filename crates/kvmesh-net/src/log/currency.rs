@@ -87,6 +87,10 @@ impl CurrencyMonitor {
         self.access_tracker(|tracker, now| tracker.are_templates_current(now))
     }
 
+    pub fn may_lack_handover(&self) -> bool {
+        self.0.tracker.lock().may_lack_handover()
+    }
+
     pub fn get_ages(&self) -> LogAges {
         self.check_heartbeat();
         self.access_tracker(|tracker, now| tracker.freshness.get_ages(now))

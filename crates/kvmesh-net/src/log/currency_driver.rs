@@ -4,17 +4,17 @@ use std::future::pending;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::trace::Event;
 use kvmesh_log::currency::{
-    Currency, Read, ZoneRole, compute_substitute_count, needs_join_address,
+    Currency, Read, ZoneRole, compute_substitute_count, is_read_conclusive, needs_join_address,
 };
 use kvmesh_log::zones::{Zone, is_zone_linked};
 use kvmesh_log::{Key, ZoneId};
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, sleep_until, timeout};
 
 use super::{Log, QUORUM_TIMEOUT, ReadOutcome};
 use crate::transport::MIN_PROTOCOL_VERSION;
@@ -31,6 +31,8 @@ const FALLBACK_RETRY_DELAY: Duration = Duration::from_secs(4);
 const FALLBACK_DELAY: Duration = Duration::from_millis(300);
 /// After a long pause, the transport discards the packets that arrive within 10 ms.
 const RESUMPTION_DELAY: Duration = Duration::from_millis(25);
+/// For the third member of a set of three. It covers one lost request.
+const THIRD_MEMBER_TIMEOUT: Duration = Duration::from_millis(1300);
 const IDENTIFY_TIMEOUT: Duration = Duration::from_secs(6);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -136,18 +138,45 @@ impl CurrencyDriver {
             .wait_until_zone_is_linked(read)
             .await
             .unwrap_or(outcome);
+        let complete_read = self.wait_for_third_member(outcome.clone(), read.is_urgent);
+        let outcome = (timeout(THIRD_MEMBER_TIMEOUT, complete_read).await).unwrap_or(outcome);
+        let is_conclusive = self.is_conclusive(&outcome);
         let mut peers = outcome.peers.into_keys();
         let peer = peers.find(|id| *id != self.log.local_id());
         self.log.directory().record_quorum_read(peer);
         let has_become_current = monitor.update_tracker(|tracker, now| {
             let was_current = tracker.currency() == Currency::Current;
-            tracker.handle_read_result(read, &outcome.sets, now);
+            match is_conclusive {
+                true => tracker.handle_read_result(read, &outcome.sets, now),
+                false => tracker.handle_inconclusive_read(read, now),
+            }
             !was_current && tracker.currency() == Currency::Current
         });
         self.log.report_sets();
         if has_become_current {
             (self.log.inner.platform.observer).record_event(Event::BecameCurrent);
         }
+    }
+
+    /// Boxes of 0.8.0 do not tell whether their logs are verified.
+    fn is_conclusive(&self, outcome: &ReadOutcome) -> bool {
+        is_read_conclusive(&outcome.sets, &outcome.peers) || !self.get_role().is_zone_upgraded
+    }
+
+    /// Repeats an inconclusive read whenever its missing members have responded or timed out.
+    async fn wait_for_third_member(
+        &self,
+        mut outcome: ReadOutcome,
+        is_urgent: bool,
+    ) -> ReadOutcome {
+        while !self.is_conclusive(&outcome) {
+            let mut members = outcome.sets.collect_members();
+            members.retain(|id| !outcome.peers.contains_key(id));
+            let merges = join_all(members.into_iter().map(|id| self.log.merge_with(id)));
+            tokio::join!(merges, sleep(POLL_INTERVAL));
+            outcome = self.read_quorum(is_urgent).await;
+        }
+        outcome
     }
 
     /// Commands do not wait for a zone that is not linked, so its quorum may lack a confirmed change.

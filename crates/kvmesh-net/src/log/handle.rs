@@ -206,6 +206,8 @@ impl Log {
 
     pub(crate) fn get_peer_state(&self) -> PeerState {
         let current_duration = self.inner.currency.get_current_duration();
+        let has_verified_log =
+            (self.inner.currency).access_tracker(|tracker, _| tracker.freshness.has_verified_log());
         let is_asking_witnesses = *self.inner.witness_check.lock() == WitnessCheck::Running;
         let replica = self.lock_replica();
         PeerState {
@@ -213,6 +215,7 @@ impl Log {
             is_save_failing: replica.is_save_failing,
             has_unread_segment: replica.has_unread_segment,
             is_asking_witnesses,
+            has_verified_log,
             current_duration,
         }
     }

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use crate::cluster::{Cluster, has_template_text, run_with_seeds, sleep_seconds};
 use crate::delivery::start_idle_cluster;
-use crate::requests::{Response, time_request};
+use crate::requests::{Response, request_model, time_request};
 
 pub async fn expect_responses(
     cluster: &Cluster,
@@ -83,5 +83,32 @@ fn ages_of_a_connected_mesh_stay_below_half_of_the_limit() {
 fn no_log_of_a_large_connected_mesh_expires() {
     run_simulation(async {
         println!("max_age_s is {}", measure_max_age_s(600, 0.02, 600).await);
+    });
+}
+
+/// Bug W870. The box 1 could have an old card that lacks its handover with the box 2.
+#[test]
+fn two_members_of_three_flag_their_text_only_after_one_has_restarted() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_idle_cluster(seed, 3).await;
+        cluster.kill_boxes(&[2]);
+        sleep(2 * MAX_LOG_AGE).await;
+        cluster.start_box(3).await;
+        sleep_seconds(30).await;
+        expect_responses(&cluster, [0, 1, 3], Response::Current, 1).await;
+        let absent_response = request_model(&cluster.meshes[0], "absent").await;
+        assert_eq!(absent_response, Response::Current);
+
+        cluster.start_box(1).await;
+        expect_responses(&cluster, [1], Response::NotCurrent, 2).await;
+        expect_responses(&cluster, [1], Response::NotCurrent, 0).await;
+        let absent_response = request_model(&cluster.meshes[0], "absent").await;
+        assert_eq!(absent_response, Response::NotCurrent);
+        assert!(cluster.meshes[1].currency().is_current(), "rollouts wait");
+
+        sleep_seconds(600).await;
+        cluster.start_box(2).await;
+        sleep_seconds(60).await;
+        expect_responses(&cluster, 0..4, Response::Current, 0).await;
     });
 }

@@ -284,6 +284,11 @@ fn find_link_problem(mesh: &Mesh) -> Option<Problem> {
 
 fn find_currency_problem(monitor: &CurrencyMonitor) -> Option<Problem> {
     let event = match monitor.get_currency() {
+        Currency::Current if monitor.may_lack_handover() => {
+            let summary = "This box is not current: it has reached only two of the three quorum members, and one of \
+                           those has restarted, so its templates may be outdated";
+            return Some(Problem::new(ProblemKind::NotCurrent, summary));
+        }
         Currency::Current if !monitor.are_templates_current() => {
             let summary = format!(
                 "This box is not current: it has had no sign of its quorum, or of the first zone's, for {} minutes, \
