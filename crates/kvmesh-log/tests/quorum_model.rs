@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use kvmesh_core::identity::{KeyPair, NodeId, PublicKey};
-use kvmesh_log::currency::{Currency, CurrencyTracker};
+use kvmesh_log::currency::{Currency, CurrencyTracker, is_read_conclusive};
 use kvmesh_log::quorum::{ActiveSets, Goal, Membership, QuorumTracker};
+use kvmesh_log::sync::PeerState;
 use kvmesh_log::{Entry, EntryBody, EntryId, Key, Register, SetPhase, Value, ZoneId};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -38,6 +39,7 @@ enum Weakening {
     OldSetIsSkipped,
     NewSetIsSkipped,
     ReadWithoutSetCounts,
+    RestoredLogIsVerified,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -49,6 +51,8 @@ struct Scenario {
     delivery: Delivery,
     /// Whether the reader and the boxes outside the first set have missed its entry.
     has_boxes_without_set: bool,
+    /// As for `is_template_current`. A command's read ends with any read quorum.
+    needs_conclusive_read: bool,
 }
 
 /// What the background sync delivers at any time. Each variant multiplies the number of states.
@@ -97,6 +101,8 @@ struct State {
     clients: [Client; 5],
     signed_set_entries: LogBits,
     has_restored_card: bool,
+    /// Of the restored card, if the scenario needs it. All other logs count as verified.
+    unverified_index: Option<usize>,
     has_missed_write: bool,
 }
 
@@ -240,12 +246,27 @@ impl QuorumModel {
         }
         client.responses = std::array::from_fn(|index| tracker.is_voter(&create_id(index)));
         // The third copy of a write is for durability, and may be on the client.
-        let has_quorum = tracker.check_quorum(&Membership::default()).is_ok();
+        let has_quorum = tracker.check_quorum(&Membership::default()).is_ok()
+            && self.is_conclusive(client, state.unverified_index);
         // A read that has found the write cannot fail, so its further states are omitted.
         if has_quorum || (client.step == Step::Read && client.log & WRITE_BIT != 0) {
             self.finish_step(state, client_index);
         }
         Some(())
+    }
+
+    fn is_conclusive(&self, client: &Client, unverified_index: Option<usize>) -> bool {
+        let create_response = |index| {
+            let state = PeerState {
+                has_verified_log: unverified_index != Some(index)
+                    || self.has_weakening(Weakening::RestoredLogIsVerified),
+                ..PeerState::default()
+            };
+            client.responses[index].map(|_| (create_id(index), state))
+        };
+        let responses = || (0..BOX_COUNT).filter_map(create_response).collect();
+        !(client.step == Step::Read && self.scenario.needs_conclusive_read)
+            || is_read_conclusive(&self.get_sets(client), &responses())
     }
 
     fn finish_step(&self, state: &mut State, client_index: usize) {
@@ -334,6 +355,7 @@ impl Model for QuorumModel {
             clients,
             signed_set_entries: 1 << FIRST_SET_INDEX,
             has_restored_card: false,
+            unverified_index: None,
             has_missed_write: false,
         }]
     }
@@ -427,6 +449,7 @@ impl Model for QuorumModel {
             Action::RestoreCard(box_index) => {
                 state.logs[box_index] = 1 << FIRST_SET_INDEX;
                 state.has_restored_card = true;
+                state.unverified_index = self.scenario.needs_conclusive_read.then_some(box_index);
             }
             Action::EraseCard(box_index) => {
                 state.logs[box_index] = 1 << FIRST_SET_INDEX;
@@ -480,6 +503,7 @@ fn fixed_set_survives_a_restored_and_a_blank_card() {
         has_blank_card: true,
         delivery: Delivery::Completions,
         has_boxes_without_set: false,
+        needs_conclusive_read: false,
     };
     check_scenario(
         scenario,
@@ -506,6 +530,7 @@ fn reconfiguration_survives_a_restored_card() {
         has_blank_card: false,
         delivery: Delivery::InAnyOrder,
         has_boxes_without_set: false,
+        needs_conclusive_read: false,
     };
     let weakenings = [
         Weakening::DiscoveredSetsAreIgnored,
@@ -534,6 +559,7 @@ fn reconfiguration_survives_a_blank_card_and_a_second_computer_with_background_s
         has_blank_card: true,
         delivery: Delivery::InOrder,
         has_boxes_without_set: false,
+        needs_conclusive_read: false,
     };
     check_scenario(scenario, &[]);
     let scenario = Scenario {
@@ -563,7 +589,18 @@ fn two_members_of_three_hand_over_safely_while_no_card_is_restored() {
     check_scenario(scenario, &[Weakening::OldSetIsSkipped]);
 }
 
-/// The restored member and the absent one look like a set whose third member has just failed.
+#[test]
+fn conclusive_read_survives_a_handover_by_two_and_a_restored_card() {
+    let scenario = Scenario {
+        sets: &[&[0, 1, 2], &[0, 1, 3]],
+        has_restored_card: true,
+        needs_conclusive_read: true,
+        ..Scenario::default()
+    };
+    check_scenario(scenario, &[Weakening::RestoredLogIsVerified]);
+}
+
+/// To a command, the restored member and the absent one look like a set whose third has just failed.
 #[test]
 #[should_panic(expected = "a read sees the confirmed write")]
 fn known_limit_handover_by_two_members_of_three_survives_a_restored_card() {
