@@ -17,7 +17,7 @@ use crate::quorum::{
     ActiveSets, MIN_COPY_COUNT, compute_handover_size, compute_read_size, compute_write_size,
 };
 use crate::sync::PeerState;
-pub use freshness::{Freshness, LogAges, MAX_LOG_AGE, WithAges, ZoneRole};
+pub use freshness::{Freshness, LogAges, MAX_LOG_AGE, MEMBER_POLL_INTERVAL, WithAges, ZoneRole};
 
 mod freshness;
 #[cfg(test)]
@@ -71,6 +71,8 @@ pub struct Read {
 pub struct Wait {
     /// `None` if only the deadline ends the wait.
     min_read_number: Option<u64>,
+    /// Of a lookup, which another box's read also ends if it began later.
+    lookup_time: Option<Instant>,
     pub deadline: Instant,
 }
 
@@ -78,6 +80,7 @@ pub struct Wait {
 #[derive(Clone, Copy, Debug)]
 pub struct Arrival {
     min_read_number: u64,
+    time: Instant,
 }
 
 enum Schedule {
@@ -267,7 +270,13 @@ impl CurrencyTracker {
         self.scheduled_member_count = self.member_count;
     }
 
-    /// With sharing off no request may start a read, so only periodic ones prove that a name is absent.
+    /// Whether this box must poll a quorum member every [`MEMBER_POLL_INTERVAL`]. With sharing off no
+    /// request may start a read, so only periodic ones prove that a name is absent.
+    pub fn needs_polls(&self) -> bool {
+        self.is_eager && self.currency == Currency::Current && self.freshness.is_zone_upgraded()
+    }
+
+    /// Members of 0.8.0 answer no poll, so a box with sharing off reads for itself in their zone.
     fn schedule_periodic_read(&mut self, now: Instant) {
         self.schedule = Schedule::Idle;
         if self.may_lack_handover() {
@@ -326,6 +335,7 @@ impl CurrencyTracker {
         }
         Some(Wait {
             min_read_number: Some(self.required_read_number),
+            lookup_time: None,
             deadline,
         })
     }
@@ -341,15 +351,17 @@ impl CurrencyTracker {
         })
     }
 
-    pub fn get_arrival(&self) -> Arrival {
+    pub fn get_arrival(&self, now: Instant) -> Arrival {
         Arrival {
             min_read_number: self.next_read_number,
+            time: now,
         }
     }
 
     /// Whether this box has every change that was confirmed before `arrival`.
     pub fn has_read_since(&self, arrival: Arrival) -> bool {
         self.finished_read_number >= arrival.min_read_number
+            || self.freshness.has_read_after(arrival.time)
     }
 
     /// Whether a name that this box lacks after the wait of [`Self::begin_lookup`] does not exist.
@@ -365,6 +377,7 @@ impl CurrencyTracker {
             let spread_time = SPREAD_TIME_PER_MEMBER * self.member_count as u32;
             return Wait {
                 min_read_number: None,
+                lookup_time: None,
                 deadline: now + spread_time.clamp(MIN_SPREAD_TIME, MAX_SPREAD_TIME),
             };
         }
@@ -375,6 +388,7 @@ impl CurrencyTracker {
         };
         Wait {
             min_read_number: Some(self.next_read_number),
+            lookup_time: Some(now),
             deadline: now + timeout,
         }
     }
@@ -395,13 +409,16 @@ impl CurrencyTracker {
         }
         Some(Wait {
             min_read_number: Some(self.required_read_number.max(self.released_read_number + 1)),
+            lookup_time: None,
             deadline: now + READ_WAIT_TIMEOUT,
         })
     }
 
     pub fn has_wait_ended(&self, wait: Wait, now: Instant) -> bool {
         let is_released = |number| self.released_read_number >= number;
-        wait.min_read_number.is_some_and(is_released) || now >= wait.deadline
+        wait.min_read_number.is_some_and(is_released)
+            || (wait.lookup_time).is_some_and(|time| self.freshness.has_read_after(time))
+            || now >= wait.deadline
     }
 
     /// Returns the read that must be running now. The caller cancels any other.
@@ -417,6 +434,11 @@ impl CurrencyTracker {
             Schedule::Due(_) if self.is_cut_off && !self.is_eager => self.schedule = Schedule::Idle,
             Schedule::Due(time) if time <= now && !self.is_eager && self.is_joining() => {
                 self.schedule_read(now + READ_TIMEOUT);
+            }
+            Schedule::Due(time)
+                if time <= now && self.needs_polls() && !self.may_lack_handover() =>
+            {
+                self.schedule_periodic_read(now);
             }
             Schedule::Due(time) if time <= now => {
                 let start_deadline = self.get_start_deadline(now).filter(|_| self.is_eager);
@@ -455,8 +477,12 @@ impl CurrencyTracker {
 
     fn get_renewal_time(&self) -> Option<Instant> {
         let is_reading = matches!(self.schedule, Schedule::Running { .. });
-        (self.freshness.get_renewal_time())
-            .filter(|_| self.currency == Currency::Current && !is_reading)
+        let time =
+            (self.freshness.get_renewal_time()).filter(|_| self.currency == Currency::Current);
+        let times = time
+            .into_iter()
+            .chain(self.freshness.get_polled_renewal_time());
+        times.min().filter(|_| !is_reading)
     }
 
     /// When [`Self::poll_read`] must be called again.

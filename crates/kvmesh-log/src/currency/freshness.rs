@@ -17,6 +17,13 @@ mod tests;
 pub const MAX_LOG_AGE: Duration = Duration::from_secs(15 * 60);
 /// With its jitter, it leaves the comparisons three quarters of [`MAX_LOG_AGE`].
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(180);
+/// Between the polls of a box with sharing off. One makes a member read, and the next returns the age
+/// of that read, so an unknown name waits for two of these and the age's rounding.
+pub const MEMBER_POLL_INTERVAL: Duration = Duration::from_secs(6);
+/// Between the reads that polls cause. Each has the rest of [`MEMBER_POLL_INTERVAL`] to finish.
+const POLLED_RENEWAL_INTERVAL: Duration = Duration::from_secs(4);
+/// The same after a failed read, which has sent about four times the packets.
+const POLLED_RETRY_INTERVAL: Duration = Duration::from_secs(20);
 
 /// The sender has every change that was confirmed more than this long ago. Rounded up.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +71,8 @@ pub struct Freshness {
     /// Of the start of the last read.
     pub(super) attempt_time: Instant,
     has_verified_log: bool,
+    /// Whether a poll has arrived since `attempt_time`.
+    has_poll: bool,
 }
 
 impl Freshness {
@@ -76,6 +85,7 @@ impl Freshness {
             grace_time: now,
             attempt_time: now,
             has_verified_log: false,
+            has_poll: false,
         }
     }
 
@@ -92,7 +102,19 @@ impl Freshness {
     }
 
     pub(super) fn record_attempt(&mut self, now: Instant) {
-        self.attempt_time = now;
+        (self.attempt_time, self.has_poll) = (now, false);
+    }
+
+    pub fn record_poll(&mut self) {
+        self.has_poll = true;
+    }
+
+    pub(super) fn get_polled_renewal_time(&self) -> Option<Instant> {
+        let interval = match self.has_changes_until(self.attempt_time) {
+            true => POLLED_RENEWAL_INTERVAL,
+            false => POLLED_RETRY_INTERVAL,
+        };
+        (self.has_poll && self.role.is_renewing).then(|| self.attempt_time + interval)
     }
 
     pub(super) fn record_read(&mut self, start_time: Instant) {
@@ -119,6 +141,11 @@ impl Freshness {
     /// Whether the log has every change that its zone confirmed before `time`.
     pub(super) fn has_changes_until(&self, time: Instant) -> bool {
         self.zone_time >= Some(time)
+    }
+
+    /// The same for the changes at `time` itself.
+    pub(super) fn has_read_after(&self, time: Instant) -> bool {
+        self.zone_time > Some(time)
     }
 
     /// Whether the log has all that this box stored before its start, whichever card it has.

@@ -87,6 +87,9 @@ pub enum Request {
     /// The response is `Bytes`: one page, from `offset`, of an encoded `Option` of a naming and its
     /// blob. Boxes of 0.8.0 do not respond.
     GetFormerNaming(FormerNamingRequest),
+    /// Makes a quorum member read soon, for a box with sharing off. The response is a [`Summary`] with
+    /// its ages. Boxes of 0.8.0 do not respond.
+    Renew,
 }
 
 /// Asks for a naming that the sender has signed in the mesh of a former operator.

@@ -52,6 +52,7 @@ impl CurrencyDriver {
             (self.log.inner.platform).spawn(Self::watch_zone_removal(self.log.clone()));
         }
         (self.log.inner.platform).spawn(Self::watch_first_set(self.log.clone()));
+        (self.log.inner.platform).spawn(self.log.clone().poll_members());
         let mut running_read = None;
         let mut task = OptionFuture::default();
         loop {

@@ -9,6 +9,7 @@ mod directory;
 mod driver;
 mod entry_source;
 mod handle;
+mod member_polls;
 pub mod names;
 mod persistence;
 mod pull;

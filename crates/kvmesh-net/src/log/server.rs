@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use kvmesh_core::codec::{decode, encode};
+use kvmesh_log::currency::Freshness;
 use kvmesh_log::roster;
 use kvmesh_log::sync::{
     ListResponse, Listing, MAX_QUERY_COUNT_PER_PEER, Request, encode_entry_page,
@@ -65,6 +66,10 @@ impl Log {
                     };
                     drop(replica);
                     responder.respond(&encode(&self.attach_ages(&peer, response)));
+                }
+                Request::Renew => {
+                    (self.inner.currency).update_freshness(Freshness::record_poll);
+                    responder.respond(&encode(&self.attach_ages(&peer, self.create_summary(peer))));
                 }
                 Request::ListRoster(range) => {
                     let ids = self.read(roster::list_ids);

@@ -31,7 +31,7 @@ impl Mesh {
     pub async fn wait_for_template(&self, name: &str, is_base: bool) -> Result<bool, TextTimeout> {
         let (log, currency) = (self.log(), self.currency());
         let deadline = Instant::now() + START_TIMEOUT;
-        let arrival = currency.access_tracker(|tracker, _| tracker.get_arrival());
+        let arrival = currency.access_tracker(|tracker, now| tracker.get_arrival(now));
         currency.wait_until_current().await;
         let lacked_set = currency.get_currency() == Currency::WithoutQuorumSet;
         let is_known = || is_base || self.has_template(name);

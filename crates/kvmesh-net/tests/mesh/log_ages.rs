@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use kvmesh_log::currency::MAX_LOG_AGE;
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 use tokio::time::sleep;
@@ -110,5 +111,48 @@ fn two_members_of_three_flag_their_text_only_after_one_has_restarted() {
         cluster.start_box(2).await;
         sleep_seconds(60).await;
         expect_responses(&cluster, 0..4, Response::Current, 0).await;
+    });
+}
+
+/// Bug P941.
+#[test]
+fn boxes_with_sharing_off_prove_each_absence_with_few_packets() {
+    const BOX_COUNT: usize = 60;
+    run_simulation(async {
+        let cluster = start_idle_cluster(1, BOX_COUNT).await;
+        let members = cluster.list_quorum_members();
+        let first_member = (members.iter()).min_by_key(|index| cluster.get_id(**index));
+        let first_member = *first_member.unwrap();
+        let mut indices = Vec::from_iter(BOX_COUNT / 2..BOX_COUNT);
+        indices.retain(|index| *index != first_member);
+        let measure_packet_rate = async || {
+            cluster.take_packet_count();
+            sleep_seconds(300).await;
+            cluster.take_packet_count() as f64 / 300.0
+        };
+        let idle_rate = measure_packet_rate().await;
+        for index in &indices {
+            cluster.meshes[*index].currency().enable_eager_reads();
+        }
+        let added_rate = measure_packet_rate().await - idle_rate;
+        println!("idle_rate is {idle_rate}, added_rate is {added_rate}");
+        assert!(
+            added_rate < 0.6 * indices.len() as f64,
+            "added_rate is {added_rate}"
+        );
+        for has_dead_member in [false, true] {
+            if has_dead_member {
+                cluster.kill_boxes(&[first_member]);
+                sleep_seconds(30).await;
+            }
+            let request_names = indices.iter().map(async |index| {
+                sleep_seconds(*index as u64).await;
+                for _ in 0..10 {
+                    let response = request_model(&cluster.meshes[*index], "absent").await;
+                    assert_eq!(response, Response::Current, "index is {index}");
+                }
+            });
+            join_all(request_names).await;
+        }
     });
 }
