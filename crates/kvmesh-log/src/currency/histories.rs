@@ -43,7 +43,7 @@ fn check_history(events: &[Event]) -> bool {
         match (event, running_read) {
             (Event::Request, _) => _ = tracker.begin_request(now),
             (Event::Lookup, _) => {
-                lookups.push((tracker.get_arrival(), index));
+                lookups.push((tracker.get_arrival(now), index));
                 tracker.begin_lookup(sets.is_named(), now);
             }
             (Event::Pause, _) => tracker.record_pause(now),

@@ -219,7 +219,7 @@ fn only_a_periodic_read_proves_an_absence_with_sharing_off() {
             let now = at(time_s.into());
             if has_requests {
                 let wait = tracker.begin_lookup(true, now);
-                lookups.push((time_s, tracker.get_arrival(), wait));
+                lookups.push((time_s, tracker.get_arrival(now), wait));
             }
             let read = tracker.poll_read(now);
             // The reads of an unnoticed outage time out.
