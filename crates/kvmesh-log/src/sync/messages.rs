@@ -37,6 +37,13 @@ pub struct Summary {
     pub is_truncated: bool,
 }
 
+impl Summary {
+    pub fn lists_as_missing(&self, blob: &BlobRef) -> bool {
+        let blob_id = compute_blob_id(blob);
+        (self.missing_blobs.iter()).any(|notice| notice.blob_id == blob_id)
+    }
+}
+
 /// A blob that the sender requires and lacks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlobNotice {

@@ -79,4 +79,6 @@ pub(super) struct TemplateTexts {
     /// By [`kvmesh_log::Value::get_text_ref`]. Locked after the replica.
     pub texts: Mutex<BTreeMap<BlobRef, TextBlob>>,
     pub load_lock: tokio::sync::Mutex<()>,
+    /// Keeps concurrent requests from multiplying the checks of a missing text.
+    pub check_lock: tokio::sync::Mutex<()>,
 }

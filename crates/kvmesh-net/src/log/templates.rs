@@ -6,17 +6,22 @@ use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::client_profiles::{PublishedProfile, list_available_profiles};
+use kvmesh_log::quorum::Goal;
+use kvmesh_log::sync::IdRange;
 use kvmesh_log::templates::{PublishedTemplate, TemplateEntries, list_template_names};
 use kvmesh_log::zones::Zone;
 use kvmesh_log::{BlobRef, Entry, Key, NameHash, Register, TextBlob};
 use kvmesh_platform::ReadPriority;
 use tokio::time::timeout;
 
+use super::QuorumOptions;
+use super::calls::CallPolicy;
 use super::handle::Log;
 use super::task_state::TemplateTexts;
 
 /// After a read error. A peer's copy may arrive earlier.
 const READ_RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const TEXT_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 fn get_text_ref(entry: &Entry) -> Option<BlobRef> {
     entry.body().value.get_text_ref()
@@ -51,6 +56,26 @@ impl Log {
     pub fn get_pending_text(&self, name: &str) -> Option<BlobRef> {
         let key = Key::Template(NameHash::compute(name));
         self.read(|register| self.get_pending_blob(register.get_effective(&key)?))
+    }
+
+    /// Returns whether a read quorum lacks `blob`, so that no entry of it was confirmed before the call.
+    pub(crate) async fn is_text_unconfirmed(&self, blob: BlobRef) -> bool {
+        let _guard = self.inner.template_texts.check_lock.lock().await;
+        let check_member = |peer| async move {
+            if peer != self.local_id() {
+                let request =
+                    self.request_listing(peer, IdRange::default(), CallPolicy::BACKGROUND_READ);
+                let summary = request.await?.response.summary;
+                self.handle_summary(peer, &summary);
+                summary.lists_as_missing(&blob).then_some(())?;
+            }
+            self.merge_in_background(peer).await
+        };
+        let options = QuorumOptions {
+            is_urgent: false,
+            ..QuorumOptions::new(Goal::Read, TEXT_CHECK_TIMEOUT)
+        };
+        self.get_active_sets().is_usable() && self.reach_quorum(options, check_member).await.is_ok()
     }
 
     /// Like [`Self::get_pending_text`], for any client profile.
@@ -113,7 +138,9 @@ impl Log {
     }
 
     async fn load_texts(&self, priority: ReadPriority) -> bool {
-        let TemplateTexts { texts, load_lock } = &self.inner.template_texts;
+        let TemplateTexts {
+            texts, load_lock, ..
+        } = &self.inner.template_texts;
         let _guard = load_lock.lock().await;
         let mut failed_blobs = BTreeSet::new();
         loop {

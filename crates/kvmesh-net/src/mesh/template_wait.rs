@@ -1,16 +1,20 @@
 //! What a request waits for before a template is inserted. See journal/quorum-reads.md.
 
+use std::future::pending;
 use std::time::Duration;
 
 use kvmesh_log::BlobRef;
 use kvmesh_log::currency::{Currency, START_TIMEOUT};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::handle::Mesh;
 
 /// From the last offer of a text. An unconfirmed edit can be lost with its box, and must not block
 /// its template permanently.
 const OFFER_TIMEOUT: Duration = Duration::from_secs(240);
+/// After this time without an offer, a request asks the quorum whether the text was confirmed. It exceeds
+/// the interval of the comparisons, and leaves the request time for that read.
+const CHECK_DELAY: Duration = Duration::from_secs(40);
 /// No notification marks the end of an offer, or of a read error.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A profile changes only the order of a prompt, so a request soon continues without its new text.
@@ -126,6 +130,35 @@ async fn wait_for_text(
     if find_pending_blob().is_none() {
         return true;
     }
+    tokio::select! {
+        biased;
+        has_text = wait_for_download(mesh, &find_pending_blob, may_expedite) => has_text,
+        () = wait_until_unconfirmed(mesh, &find_pending_blob), if may_expedite => false,
+    }
+}
+
+/// Resolves if no box offers the pending text, and a read quorum lacks it. It asks only once.
+async fn wait_until_unconfirmed(mesh: &Mesh, find_pending_blob: impl Fn() -> Option<BlobRef>) {
+    let log = mesh.log();
+    let is_abandoned = |blob: &BlobRef| {
+        (log.get_last_offer_time(blob)).is_some_and(|time| time.elapsed() >= CHECK_DELAY)
+    };
+    let blob = loop {
+        match find_pending_blob().filter(is_abandoned) {
+            Some(blob) => break blob,
+            None => sleep(POLL_INTERVAL).await,
+        }
+    };
+    if !log.is_text_unconfirmed(blob).await || find_pending_blob() != Some(blob) {
+        pending().await
+    }
+}
+
+async fn wait_for_download(
+    mesh: &Mesh,
+    find_pending_blob: impl Fn() -> Option<BlobRef>,
+    may_expedite: bool,
+) -> bool {
     let log = mesh.log();
     let mut changes = log.subscribe();
     while let Some(blob) = find_pending_blob() {

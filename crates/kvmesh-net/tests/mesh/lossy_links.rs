@@ -272,6 +272,37 @@ fn running_group_behind_a_slow_link_inserts_no_replaced_text() {
     }
 }
 
+/// Bug W405.
+#[test]
+fn unconfirmed_edit_whose_text_is_lost_refuses_no_request() {
+    run_with_seeds(async |seed| {
+        let cluster = start_idle_cluster(seed, 30).await;
+        let log = cluster.meshes[0].log();
+        let snapshot = kvmesh_net::operator::fetch_snapshot(&cluster.meshes[0])
+            .await
+            .unwrap();
+        let edit = TemplateEdit::Publish(create_random_text(60_000).as_str().into());
+        let change = cluster
+            .operator
+            .sign_edit(&snapshot, "house", edit)
+            .unwrap();
+        set_uplink(&cluster, seed, &[0], Uplink::Blocked);
+        log.append(&change.entries, &change.blobs).await.unwrap();
+        let has_entry = |mesh: &Mesh| mesh.log().get_pending_text("house").is_some();
+        cluster.wait_until(1..30, 60, has_entry).await;
+        cluster.kill_boxes(&[0]);
+        for max_wait_s in [50, 1] {
+            let requests = cluster.meshes[1..]
+                .iter()
+                .map(crate::requests::time_request);
+            for (response, wait) in join_all(requests).await {
+                assert_eq!(response, Response::NotCurrent);
+                assert!(wait.as_secs() <= max_wait_s, "wait is {wait:?}");
+            }
+        }
+    });
+}
+
 #[test]
 fn pending_edit_blocks_only_its_template_and_only_while_a_box_holds_it() {
     run_with_seeds(async |seed| {
