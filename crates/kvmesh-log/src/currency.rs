@@ -233,7 +233,7 @@ impl CurrencyTracker {
     pub fn record_reconnection(&mut self, now: Instant) {
         self.is_cut_off = false;
         self.retry_delay = READ_TIMEOUT;
-        if !self.has_completed_read() && !matches!(self.schedule, Schedule::Running { .. }) {
+        if !self.has_completed_read() && !self.is_reading() {
             self.schedule_read(now);
         }
     }
@@ -314,9 +314,13 @@ impl CurrencyTracker {
         if self.released_read_number >= self.required_read_number {
             return None;
         }
+        // Another box has read since this one failed to, so the quorum is back before the backoff ends.
+        if !self.is_reading() && self.freshness.has_read_after(self.freshness.attempt_time) {
+            self.urgent_read_time = None;
+        }
         let deadline = match self.get_start_deadline(now) {
             Some(deadline) => deadline,
-            None if self.is_eager && !matches!(self.schedule, Schedule::Running { .. }) => {
+            None if self.is_eager && !self.is_reading() => {
                 return None;
             }
             // The network may have returned.
@@ -475,14 +479,17 @@ impl CurrencyTracker {
         (self.has_pending_lookup && self.currency == Currency::Current).then_some(self.lookup_time)
     }
 
+    fn is_reading(&self) -> bool {
+        matches!(self.schedule, Schedule::Running { .. })
+    }
+
     fn get_renewal_time(&self) -> Option<Instant> {
-        let is_reading = matches!(self.schedule, Schedule::Running { .. });
         let time =
             (self.freshness.get_renewal_time()).filter(|_| self.currency == Currency::Current);
         let times = time
             .into_iter()
             .chain(self.freshness.get_polled_renewal_time());
-        times.min().filter(|_| !is_reading)
+        times.min().filter(|_| !self.is_reading())
     }
 
     /// When [`Self::poll_read`] must be called again.

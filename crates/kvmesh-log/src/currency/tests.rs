@@ -254,3 +254,23 @@ fn base_requests_wait_only_briefly_and_once_per_event() {
     assert!(tracker.begin_base_request(at(101.0)).is_some());
     assert_eq!(tracker.begin_base_request(at(103.0)), None);
 }
+
+/// Bug P642.
+#[test]
+fn request_ends_the_backoff_once_another_box_has_read() {
+    let (mut tracker, at) = start_tracker(1);
+    tracker.begin_request(at(1.0));
+    assert_eq!(tracker.poll_read(at(60.0)), None);
+    for (age_s, expects_read) in [(80, false), (10, true)] {
+        let ages = LogAges {
+            zone_age_s: Some(age_s),
+            site_age_s: None,
+        };
+        tracker.freshness.record_ages(ages, at(70.0));
+        assert_eq!(tracker.poll_read(at(70.0)), None);
+        assert_eq!(tracker.begin_request(at(70.0)).is_some(), expects_read);
+        assert_eq!(tracker.poll_read(at(70.0)).is_some(), expects_read);
+    }
+    assert_eq!(tracker.poll_read(at(80.0)), None);
+    assert_eq!(tracker.begin_request(at(81.0)), None);
+}

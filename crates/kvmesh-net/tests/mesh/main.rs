@@ -30,6 +30,7 @@ mod roster;
 mod scale;
 mod site_faults;
 mod sparse_groups;
+mod staged_return;
 mod template_import;
 mod template_lookup;
 mod traffic;
