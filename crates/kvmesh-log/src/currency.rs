@@ -29,6 +29,8 @@ mod tests;
 pub const START_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long any other request waits for a read. It leaves a tenth of the promised 2 s for the answer.
 pub const READ_WAIT_TIMEOUT: Duration = Duration::from_millis(1800);
+/// Ends that wait in a lasting outage, unless a packet has arrived. It covers a distant handshake.
+pub const OUTAGE_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Under 802.11s, a radio discovers one path a second, and a read needs eight.
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// Without requests, the whole mesh begins about one read in this time.
@@ -309,6 +311,15 @@ impl CurrencyTracker {
         (now < deadline).then_some(deadline)
     }
 
+    /// Whether an earlier request of this outage has waited in vain. A request then stops waiting
+    /// after [`OUTAGE_WAIT_TIMEOUT`] without any packet.
+    pub fn is_outage_lasting(&self, now: Instant) -> bool {
+        self.is_cut_off
+            && self.currency == Currency::AfterOutage
+            && self.get_start_deadline(now).is_none()
+            && (self.urgent_read_time).is_some_and(|time| now >= time + READ_WAIT_TIMEOUT)
+    }
+
     /// Returns `None` if the request need not wait.
     pub fn begin_request(&mut self, now: Instant) -> Option<Wait> {
         if self.released_read_number >= self.required_read_number {
@@ -330,9 +341,12 @@ impl CurrencyTracker {
                 .filter(|deadline| now < *deadline)?,
         };
         let read_deadline = deadline.max(now + READ_TIMEOUT);
+        // The next attempt of a running read could come after the shorter wait.
+        let needs_attempt =
+            self.is_outage_lasting(now) && now >= self.freshness.attempt_time + MIN_LOOKUP_INTERVAL;
         match &mut self.schedule {
             _ if self.is_eager => {}
-            Schedule::Running { read, deadline } if read.is_urgent => {
+            Schedule::Running { read, deadline } if read.is_urgent && !needs_attempt => {
                 *deadline = read_deadline.max(*deadline);
             }
             _ => self.start_read(true, read_deadline, now),

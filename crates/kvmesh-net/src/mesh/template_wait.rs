@@ -4,7 +4,7 @@ use std::future::pending;
 use std::time::Duration;
 
 use kvmesh_log::BlobRef;
-use kvmesh_log::currency::{Currency, START_TIMEOUT};
+use kvmesh_log::currency::{Currency, OUTAGE_WAIT_TIMEOUT, START_TIMEOUT};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::handle::Mesh;
@@ -36,7 +36,11 @@ impl Mesh {
         let (log, currency) = (self.log(), self.currency());
         let deadline = Instant::now() + START_TIMEOUT;
         let arrival = currency.access_tracker(|tracker, now| tracker.get_arrival(now));
-        currency.wait_until_current().await;
+        tokio::select! {
+            biased;
+            _ = currency.wait_until_current() => {}
+            () = self.detect_lasting_outage() => {}
+        }
         let lacked_set = currency.get_currency() == Currency::WithoutQuorumSet;
         let is_known = || is_base || self.has_template(name);
         if !is_known() {
@@ -72,6 +76,23 @@ impl Mesh {
             && is_checked
             && currency.are_templates_current()
             && !self.names().is_undecided(name))
+    }
+
+    /// Resolves if the network has evidently not returned.
+    async fn detect_lasting_outage(&self) {
+        let start_time = Instant::now();
+        if (self.currency()).access_tracker(|tracker, now| tracker.is_outage_lasting(now)) {
+            sleep(OUTAGE_WAIT_TIMEOUT).await;
+            if self
+                .transport()
+                .peers()
+                .list_senders_since(start_time)
+                .is_empty()
+            {
+                return;
+            }
+        }
+        pending().await
     }
 
     /// Whether this box has the template `name`, or the entry of its text.

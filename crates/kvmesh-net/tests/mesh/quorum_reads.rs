@@ -185,6 +185,28 @@ fn island_that_hears_itself_stays_current_until_a_box_restarts() {
     });
 }
 
+/// Bug P427.
+#[test]
+fn later_requests_of_an_outage_wait_briefly_and_still_notice_its_end() {
+    run_with_seeds(async |seed| {
+        let cluster = start_idle_cluster(seed, 6).await;
+        let mesh = &cluster.meshes[5];
+        cluster.network.apply_fault(&LinkFault::Partition(vec![5]));
+        cluster.publish_template(0, "new").await.unwrap();
+        for (delay_s, expected_wait_ms) in [(60, 1800), (3, 500), (100, 500)] {
+            sleep_seconds(delay_s).await;
+            let expected = (
+                Response::NotCurrent,
+                Duration::from_millis(expected_wait_ms),
+            );
+            assert_eq!(time_request(mesh).await, expected);
+        }
+        sleep_seconds(2).await;
+        cluster.network.apply_fault(&LinkFault::Heal);
+        expect_current_text(mesh, "new").await;
+    });
+}
+
 #[test]
 fn pause_and_outage_clear_the_status_of_a_quorum_member() {
     run_with_seeds(async |seed| {
