@@ -28,7 +28,6 @@ The figures are those of 0.8.0, and were not measured again.
 
 | ID | Bug |
 | --- | --- |
-| W405 | If an edit's entry spreads and its text is lost with its holders, requests for that template wait 60 s and get a 503, for four minutes (remainder of P89). The box then inserts the previous text, marked as not current |
 | W68 | Remainder, untraced. Among 600 members of which most are off, a reconnected box lacks a confirmed edit after the promised 30 s |
 | H639 | An operator who imports a library floods the mesh, without any fault. With a template every 3 s, 600 boxes send 2,338 control packets/s, and two zones fill a channel to 101 %. With 1,500 boxes, and 120 templates from eight boxes at intervals of 2 s, 106 catalogs are late. With 5,000 boxes and 21 publications a minute through several zones, a command failed after 125 with "only 0 of the 8 required quorum members responded". The guide's "leave a minute between long ones" is no fix |
 | H408 | 600 boxes whose links each lose 25 %, without link-layer retransmissions, do not form a mesh: after an hour, the first box knows 464 members. The guarantee says that a box can join over a path that loses 90 %. The boxes that fail have paths that deliver under 2.5 %, which the promise does not cover |
@@ -51,14 +50,12 @@ The figures are those of 0.8.0, and were not measured again.
 | S419 | Any member can pause a rollout with a false failure report, which also delays a corrected model |
 | P640 | An edit of the house text, after which the operator republishes the templates that extend it (141 publications in four minutes), takes 38 % of the busiest channel and 3,171 packets/s among 600 boxes. The p99 excess is 9.5 s |
 | P641 | The fuzz seeds 1098 and 3003 have catalogs up to 4.7 s late. So do four of the project's own large cases, which its README calls passing or timing-dependent |
-| P642 | If power returns feeder by feeder, and a third of the boxes are up for a minute before the rest, their prompts wait up to 56 s, and the p99 excess is 46 s. No quorum is reachable meanwhile. The manual's figure of 0.5 s covers only a common return |
 | P420 | On the last fuzzed build, 8 of 20 seeds with 600 boxes fail under 802.11s, and 4 of 40 with free routes. Catalogs take up to 124 s, and 181 s on an earlier build, against the promised 30 s. None was traced, and they are assigned to known issues only by symptom |
 | P421 | With free routes and 600 boxes, catalogs were 17 to 24 s late within a new partition, and 0.1 s late in a one-way partition. Untraced |
 | P472 | Under the 802.11s model, 1,000 boxes need about 35 s to find their paths after an outage of all radios, and catalogs and quorum reads wait for that. It is listed as an exception instead of a known issue |
 | P423 | A rollout's model switch, without any fault, sent 469 control packets/s in its first five minutes. The limit of 250 has no exception for that, and P7's row names only edits |
 | P424 | Control traffic takes 12.1 % of the busiest collision domain with a fifth of the boxes failing, 21.8 % with an edit a minute, and 31.9 % after mass wipes, against the target of 10 % in any five minutes. It also delays the copies that would end the waits |
 | P115 | Remainder. If all 600 boxes get a request at a common start, the median waits 16 to 19 s, and the longest 29 s. The manual's table says "one round trip" |
-| P427 | During an outage, and permanently on a revoked box, every request for a template waits 1.8 s. 0.7.0 mostly answered at once after the first minute |
 | P290 | Remainder. A rolled-out context can be too short for a resident's named template, whose requests then get a 400. The box counts as done, so the rollout continues |
 | P429 | A rollout's failures pause only their own zone, so every other zone tries a bad model by itself. The check proves only that a model answers |
 | P431 | A zone whose gateways all have another model or sharing off has no origin, so none of its boxes can fetch a published template. So have smaller groups with another model (remainder of P34) |

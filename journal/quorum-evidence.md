@@ -47,7 +47,7 @@ The cause was not found, and the build had other fixes too. The only new packets
 This section first claimed that none of these has a fix, because each bad history looks like an ordinary one to the boxes that decide. An independent review refuted that: the histories are indistinguishable, but flagging an answer refuses nothing. Most are trade-offs.
 
 - **A handover by two of three (W870).** A and B replace {A, B, C} while C is off, by `quorum update`, a closure or a revocation, and the new set confirms an edit. B gets its earlier card, and starts with C, cut off from the others.
-  Their flash and messages equal those of a building whose A has just failed. A read of two could end waits and permit a handover, but make no box current. That was [tried](#only-all-three-make-a-box-current).
+  Their flash and messages equal those of a building whose A has just failed. A read of two could end waits and permit a handover, but make no box current. That was [tried](#only-all-three-make-a-box-current), and a second attempt [fixed it for boxes](bugs/W870-closure-hands-over-with-two.md).
   The model finds the history in `known_limit_handover_by_two_members_of_three_survives_a_restored_card`, and none without the restored card.
 - **A former set after a recovery (W404).** A recovery writes nothing to a quorum of the old set. If those boxes then reach no box that knows of it, they see what they would see after a power cut in which the other boxes stay off.
   The argument holds only for such an isolated set. With working links, a member learns of the recovery unless both boxes that it asks have missed it or are silent, and [asks them before it counts for a non-member](bugs/W872-former-set-read-by-non-member.md). A member that was only paused, and has been asked since its start, does not ask again for others.
@@ -63,4 +63,4 @@ This fix of W870 was built and not kept ([the patch](patches/W870.patch), whose 
 - **It flags answers although every box runs.** A read waits for the third member only during its grace period. `former_and_new_members_that_start_together_do_not_wait_for_each_other` failed, with a flagged answer after 462 ms. The other 344 tests of `mesh` passed. One test of `server` failed once, for an unknown reason, and passed alone.
 - **It costs more than flags.** By the code, unknown names get a 503 while one of three is off. A box that starts meanwhile also postpones rollouts, and as a gateway neither starts comparisons nor sends texts. So one failure would cost all that, to prevent a wrong answer that needs a handover, a restored card and an absent member.
 
-A next attempt should wait longer for the third member, and restrict the rule to `is_template_current` and the 404. A command's read of two would still miss the edit.
+The [second attempt](bugs/W870-closure-hands-over-with-two.md) waits longer for the third member, and restricts the rule to `is_template_current` and the 404. A command's read of two still misses the edit.

@@ -1,12 +1,19 @@
-# P941: With sharing off, an unknown name gets a 503 in a mesh without a fault
+# P941: With sharing off, an unknown name got a 503 in a mesh without a fault
 
-**Open.** An independent test found it, and `tests/reproductions/log/sharing_off_unknown_name_503.py` shows it. Line numbers are those of the tested commit.
+**Found by** an independent test, `log/sharing_off_unknown_name_503`: 6 and 4 of 12 requests among 20 boxes.
 
-**Steps.** Of 20 boxes, four have sharing off. All are current. Each of the four gets three requests in a row for a model that does not exist.
+**Cause.** A 404 needs a read that began after the request, and no request may make such a box send. The fix of [W702](W702-sharing-off-404.md) read once per second of the member count, but a request waits only 15 s.
 
-**Result.** 6 and 4 of 12 requests got a 503 (`templates_outdated`) after 15 s. Its message recommends `kvmesh doctor`, although nothing has failed. With sharing on, all got a 404, as with 0.8.0.
+**Options.** The first two were not run.
 
-**Broken promise.** LG16: an unknown name on a current box gets a 404 after one read; the listed exception is a wait of up to 15 s. The manual now allows the 503.
+- Each such box reads every 8 s: over 2 packets/s each, so a dozen among 600 break the limit of 250.
+- A period of one second per box with sharing off keeps that limit, but fails from about twelve such boxes on.
+- They share the reads of one member, which was chosen.
 
-**Cause.** `schedule_periodic_read` (`crates/kvmesh-log/src/currency.rs:245`) waits 1 to 1.25 s per member between reads, but `begin_lookup` waits at most 15 s. This is the recorded cost of the fix of W702, a 404 for a confirmed template, which was worse.
-A shorter period costs airtime in a large mesh, and a read for the request would reveal its time.
+**Fix.** Such a box polls the first quorum member that responds, every 6 s. A poll makes the member read, at most every 4 s, or 20 s after a failure. The next poll returns the [age](W403-cut-off-together.md) of that read, which proves the absence within about 13 s. No poll depends on a request.
+A zone that lists a box of 0.8.0 keeps the periodic reads, and so the 503.
+
+**Cost.** About 30 such boxes among 60 simulated ones added 14.5 packets/s: a third each, and the member's reads. By that rate, 600 boxes reach 250 packets/s with about 75 of them, not counting what those no longer send for sharing; that was not measured.
+One dishonest member can now make such a box give a 404 to a name that has yet to reach it.
+
+**Test.** `boxes_with_sharing_off_prove_each_absence_with_few_packets`, also with the first member dead.

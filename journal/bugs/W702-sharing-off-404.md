@@ -16,6 +16,6 @@
 **Cost**, computed and not measured. All such boxes together begin at most one read a second, and none of them is urgent. An unknown name waits up to 15 s. From about 12 members on it can get a 503 in a healthy mesh, and with 600 it nearly always does. A template that arrives during the wait still ends it at once.
 
 An independent test measured 20 processes, four with sharing off, in one run each. Those four sent 0.8 packets/s each when idle, against 0.1 with 0.8.0, and 2.1 to 2.9 without a quorum, against 0.1 to 0.5.
-Without a fault, 6 of 12 consecutive requests for an unknown name got a 503 (P941, `log/sharing_off_unknown_name_503`), and the others a 404 after 5 to 15 s. With 0.8.0 all got a 404 after 1.5 s.
+Without a fault, 6 of 12 consecutive requests for an unknown name got a 503 (P941, `log/sharing_off_unknown_name_503`), and the others a 404 after 5 to 15 s. With 0.8.0 all got a 404 after 1.5 s. [Polls](P941-sharing-off-unknown-name-503.md) have since replaced these reads in an upgraded zone.
 
 **Tests.** `only_a_periodic_read_proves_an_absence_with_sharing_off` also compares the reads with and without requests. `box_with_sharing_off_proves_an_absence_only_with_a_read` failed without the fix.
