@@ -98,3 +98,64 @@ fn group_has_an_edit_within_30_s_of_reconnecting_while_most_boxes_are_off() {
 fn known_issue_group_of_a_large_mesh_has_an_edit_within_30_s_of_reconnecting() {
     (1..=2).for_each(|seed| check_sparse_groups(600, seed));
 }
+
+/// Only a write quorum and groups of four run. Returns each current group's delay from its reconnection to the
+/// quorum until it has the confirmed edit. The groups never reach each other.
+fn measure_delays_beside_a_quorum(box_count: usize, seed: u64) -> Vec<Duration> {
+    const GROUP_COUNT: usize = 8;
+    const GROUP_SIZE: usize = 4;
+    run_simulation(async {
+        let config = LinkConfig {
+            seed,
+            ..LinkConfig::flat(box_count)
+        };
+        let cluster = Cluster::start(config, box_count).await;
+        cluster.set_nearby_groups(10);
+        cluster.publish_template(0, "old").await.unwrap();
+        sleep_seconds(180).await;
+        let (holders, mut indices) = cluster.split_write_quorum();
+        // Neighbors hear each other, and so notice no outage.
+        let has_holder = |index: &usize| holders.iter().any(|other| other / 10 == index / 10);
+        indices.retain(|index| index % 10 < GROUP_SIZE && !has_holder(index));
+        (indices.as_chunks_mut::<GROUP_SIZE>().0).shuffle(&mut StdRng::seed_from_u64(seed));
+        indices.truncate(GROUP_SIZE * GROUP_COUNT);
+        let is_off = |index: &usize| !holders.contains(index) && !indices.contains(index);
+        cluster.kill_boxes(&Vec::from_iter((0..box_count).filter(is_off)));
+        let mut groups = vec![None; box_count];
+        for (position, index) in indices.iter().enumerate() {
+            groups[*index] = Some(position / GROUP_SIZE);
+        }
+        let separate_groups = |is_split: bool| {
+            let groups = groups.clone();
+            cluster.network.set_packet_filter(move |packet| {
+                let ends = [groups[packet.source], groups[packet.destination]];
+                ends[0] == ends[1] || (!is_split && ends.contains(&None))
+            });
+        };
+        separate_groups(true);
+        sleep_seconds(100).await;
+        cluster.publish_template(holders[0], "new").await.unwrap();
+        sleep_seconds(105).await;
+        separate_groups(false);
+        let is_current = |index: &usize| cluster.meshes[*index].currency().are_templates_current();
+        let mut groups = Vec::from_iter(indices.chunks(GROUP_SIZE));
+        groups.retain(|group| group.iter().all(is_current));
+        assert!(!groups.is_empty(), "every group has noticed its outage");
+        let has_edit = |mesh: &kvmesh_net::mesh::Mesh| has_template_text(mesh, "new");
+        let wait_for_group = |group: &[usize]| cluster.wait_until(group.to_vec(), 900, has_edit);
+        join_all(groups.into_iter().map(wait_for_group)).await
+    })
+}
+
+/// Bug W68. A box that flags its answers has no deadline.
+#[test]
+#[ignore = "takes minutes"]
+fn current_groups_of_a_large_mesh_have_a_confirmed_edit_within_30_s_of_reconnecting() {
+    let seed = std::env::var("SEED").map_or(1, |seed| seed.parse().unwrap());
+    let delays = measure_delays_beside_a_quorum(600, seed);
+    println!("delays are {delays:.1?}");
+    assert!(
+        delays.iter().all(|delay| delay.as_secs() < 30),
+        "a group lacks the edit"
+    );
+}
