@@ -65,6 +65,7 @@ impl PromptRunner {
     ) -> Outcome {
         let started_at = Instant::now();
         job.monitor.start_run();
+        job.state.read_deferral = None;
         let result = self.run_prompt(sequence, job, started_at).await;
         job.state.run_time += started_at.elapsed();
         if let Ok(Some(preemptor)) = result {
@@ -72,6 +73,16 @@ impl PromptRunner {
                 lookup_id: job.lookup_id,
             });
             job.monitor.set_cause(WaitCause::Queue);
+            // It has waited for the operations in flight once. Private blocks do not count, because
+            // other boxes can notice the deferral.
+            let position = (sequence.get_reusable_prefix()).count_reusable_tokens(&job.layout);
+            if job.state.generated_tokens == 0
+                && position < job.layout.boundaries().count_shared_tokens()
+                && (self.cache.find_cached_block(&job.layout, position)).is_some()
+            {
+                let deferral = self.env.platform.disk.defer_queued_operations();
+                job.state.read_deferral.insert(deferral).resume_uploads();
+            }
             return Outcome::Preempted(preemptor);
         }
         self.env.record_event(Event::PromptFinished {

@@ -52,6 +52,8 @@ pub struct PromptJob {
 /// What a prompt has reached in its runs so far.
 #[derive(Default)]
 pub struct JobState {
+    /// Of the background operations, while the job is suspended before the end of its reads.
+    pub read_deferral: Option<DiskDeferral>,
     pub suspended: Option<SuspendedSequence>,
     pub sources: TokenSources,
     pub generated_tokens: usize,
