@@ -31,10 +31,9 @@
 Among 600 simulated boxes in closed groups of ten, with 2 % loss and three edits, the highest age in half an hour was 510 s (one seed).
 If most of a quorum, the first zone or all of a zone's listed gateways are off, the others flag their answers after 15 minutes, although no change can be confirmed. They cannot tell that from a partition.
 
-**What went wrong.** The first version drew the jitter from the tracker's generator, which moved every first read. The case `resumed-prefill-waits-for-a-save` then delayed a prompt by 0.52 s, before any renewal, on a full card with 181 ms per operation, and not with free space.
-That matches [P268](P268-queued-prompt-on-slow-flash.md); which operations were ahead of its reads was not traced. The jitter now comes from the box's ID.
+The periodic reads shifted a case of the fuzzer, which showed [P1041](P1041-suspended-reads-wait-twice.md).
 
-**What remains.** The 15 minutes. In a zone without its cable they start again for a box that starts or resumes. A former set that a [recovery](../quorum-evidence.md#what-remains) has replaced renews its own side.
+**What remains.** The 15 minutes. In a zone without its cable they start again for a box that starts or resumes. A new gateway relays ages only once a command has listed it. A former set that a [recovery](../quorum-evidence.md#what-remains) has replaced renews its own side.
 
 **Tests.** `side_without_a_quorum_flags_its_text_without_a_wait_until_it_reconnects` and `zone_without_its_cable_stops_calling_its_text_current` fail without the expiry.
 `no_history_makes_an_age_lower_than_the_true_one` checks all histories of six events, and `ages_of_a_connected_mesh_stay_below_half_of_the_limit` a healthy mesh.
