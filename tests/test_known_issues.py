@@ -20,6 +20,7 @@ CASE_DIRECTORY = Path(__file__).parent / "known_issues"
 # These have `should_panic`, and run with the other Rust tests.
 RUST_TESTS = {
     "W25": "colluding_origin_and_verifier_change_no_answer",
+    "W1040": "known_limit_handover_by_two_members_of_three_survives_a_restored_card",
     "L31": "known_issue_name_returns_although_a_member_claims_its_withdrawal",
     "L39": "known_issue_edit_on_blank_cards_is_in_effect_although_its_clock_is_behind",
     "L52": "known_issue_interrupted_revocation_admits_no_further_name",
