@@ -1,7 +1,9 @@
 //! A saved block enters the neighbors' catalogs in time, whatever its first verifiers do.
 
+use bytes::Bytes;
 use kvmesh_engine::EngineProfile;
 use kvmesh_engine::stand_in::StandInConfig;
+use kvmesh_net::mesh::{MemberTopic, Urgency};
 use kvmesh_node::{CompletionRequest, Policy};
 use kvmesh_sim::{LinkFault, run_simulation};
 
@@ -188,13 +190,19 @@ fn copies_are_served_while_unadmitted_boxes_advertise_their_text() {
 #[test]
 fn copies_of_a_named_template_are_served_after_new_boxes_displace_its_verifiers() {
     run_simulation(async {
-        let (mesh, text) = start_with_second_batch().await;
+        let (mut mesh, text) = start_with_second_batch().await;
         mesh.name_text(0, &text).await;
         sleep_seconds(60).await;
+        // Only the first batch signs and advertises the text.
+        (4..mesh.nodes.len()).for_each(|index| mesh.network.kill_node(index));
         for index in [1, 2] {
             mesh.ask(index, create_marked_request(&text)).await;
         }
         sleep_seconds(400).await;
+        for index in 4..mesh.nodes.len() {
+            mesh.start_node_again(index).await;
+        }
+        sleep_seconds(700).await;
         let operator = create_operator();
         let ids = (4..mesh.nodes.len()).map(|index| mesh.get_id(index));
         let invitation = operator.create_invitation([4; 32]).id();
@@ -225,6 +233,15 @@ fn holder_that_reaches_no_signer_gets_the_signatures_from_a_neighbor() {
             mesh.ask(index, create_request(&text, 0)).await;
         }
         sleep_seconds(20).await;
+        // The user would otherwise get it with the records that it has missed.
+        let topic = MemberTopic::TemplateAdvertisement;
+        for record in mesh.get_mesh(neighbor).get_records(topic) {
+            let index = (0..NODE_COUNT).find(|index| mesh.get_id(*index) == record.signer);
+            let advertiser = mesh.get_mesh(index.unwrap());
+            (advertiser.publish_record(topic, record.slot, Bytes::new(), Urgency::Immediate))
+                .unwrap();
+        }
+        sleep_seconds(10).await;
         (verifiers.iter().chain(&[0])).for_each(|index| mesh.network.kill_node(*index));
         mesh.network.apply_fault(&LinkFault::Heal);
         sleep_seconds(2 * CATALOG_DEADLINE_S).await;
@@ -255,7 +272,7 @@ fn edit_of_the_last_word_recomputes_the_extensions_without_their_rendezvous_boxe
         sleep_seconds(300).await;
         let records = mesh
             .get_mesh(0)
-            .get_records(kvmesh_net::mesh::MemberTopic::TemplateAdvertisement);
+            .get_records(MemberTopic::TemplateAdvertisement);
         let (advertisers, others): (Vec<_>, Vec<_>) = (0..8).partition(|index| {
             records
                 .iter()
