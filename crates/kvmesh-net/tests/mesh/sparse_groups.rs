@@ -119,6 +119,9 @@ fn measure_delays_beside_a_quorum(box_count: usize, seed: u64) -> Vec<Duration> 
         indices.retain(|index| index % 10 < GROUP_SIZE && !has_holder(index));
         (indices.as_chunks_mut::<GROUP_SIZE>().0).shuffle(&mut StdRng::seed_from_u64(seed));
         indices.truncate(GROUP_SIZE * GROUP_COUNT);
+        for index in &indices {
+            cluster.meshes[*index].currency().wait_until_current().await;
+        }
         let is_off = |index: &usize| !holders.contains(index) && !indices.contains(index);
         cluster.kill_boxes(&Vec::from_iter((0..box_count).filter(is_off)));
         let mut groups = vec![None; box_count];
