@@ -94,8 +94,7 @@ fn group_has_an_edit_within_30_s_of_reconnecting_while_most_boxes_are_off() {
 
 #[test]
 #[ignore = "takes minutes"]
-#[should_panic(expected = "lacks the edit")]
-fn known_issue_group_of_a_large_mesh_has_an_edit_within_30_s_of_reconnecting() {
+fn group_of_a_large_mesh_has_an_edit_within_30_s_of_reconnecting() {
     (1..=2).for_each(|seed| check_sparse_groups(600, seed));
 }
 
