@@ -13,7 +13,7 @@
 
 **Nine tenths of the wait precede the quorum,** or 83 % under 802.11s, and so do the longest waits. Only an answer with a possibly replaced text could end those, so the manual gives the figure.
 
-**The rest was not shortened.** A waiting box asks about ten silent members with 1.3 requests a second ([P115](P115-simultaneous-quorum-reads.md)), so it finds each within 8 s. Asking faster would let silence raise the rate, and a starting member cannot know who waits. Later requests wait for one read, with a median of 0.2 s.
+**The rest was not shortened.** A waiting box asks about ten silent members with 1.3 requests a second ([P115](P115-simultaneous-quorum-reads.md)), so it asks each every 4 to 8 s. Asking faster would let silence raise the rate, and a starting member cannot know who waits. Later requests wait for one read, with a median of 0.2 s.
 Asking all members again whenever one responds could save some of the 49 s, a twentieth of the total. It was not tried.
 
 **Fixed: the backoff.** A box whose first read had failed read again at a random time within ten minutes. Until then it flagged its answers, and gave unknown names a 503.

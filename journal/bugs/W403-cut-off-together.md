@@ -27,7 +27,7 @@
 - An age in a request would double the rate of spreading, but its receiver cannot bound the request's delay.
 - Requiring every other zone would flag the whole site whenever one building has no power.
 
-**Cost.** Up to seven bytes in each such response, and at most one read per member of the quorum every three minutes.
+**Cost.** Up to seven bytes in each such response, and at most one read per member of the quorum every three minutes. An idle building of 600 sends 1.5 packets/s beyond its comparisons, these reads included.
 Among 600 simulated boxes in closed groups of ten, with 2 % loss and three edits, the highest age in half an hour was 510 s (one seed).
 If most of a quorum, the first zone or all of a zone's listed gateways are off, the others flag their answers after 15 minutes, although no change can be confirmed. They cannot tell that from a partition.
 
