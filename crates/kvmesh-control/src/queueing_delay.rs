@@ -113,6 +113,8 @@ pub struct DelayEstimator {
     confirmed_delay: Duration,
     peak: Option<Sample>,
     late_response_time: Option<Instant>,
+    /// Of this box's own send queue.
+    stall: Option<Sample>,
 }
 
 impl DelayEstimator {
@@ -164,6 +166,12 @@ impl DelayEstimator {
         }
     }
 
+    /// Notes that this box's packets are not leaving it, which no response can show.
+    pub fn record_stall(&mut self, delay: Duration) {
+        self.stall = Some(Sample::new(delay));
+        self.raise_peak(delay);
+    }
+
     pub fn raise_peak(&mut self, delay: Duration) {
         if delay > self.get_peak_delay() {
             self.peak = Some(Sample::new(delay.min(MAX_PEAK_DELAY)));
@@ -182,7 +190,10 @@ impl DelayEstimator {
 
     /// The same with a short memory, for retransmissions, which must resume when a burst ends.
     pub fn compute_current_delay(&self) -> Duration {
-        self.compute_upper_quantile(CURRENT_SAMPLE_COUNT, CURRENT_SAMPLE_HALF_LIFE)
+        let delay = self.compute_upper_quantile(CURRENT_SAMPLE_COUNT, CURRENT_SAMPLE_HALF_LIFE);
+        (self.stall.into_iter())
+            .map(|stall| stall.compute_decayed(CURRENT_SAMPLE_HALF_LIFE))
+            .fold(delay, Duration::max)
     }
 
     fn compute_upper_quantile(&self, sample_count: usize, half_life: Duration) -> Duration {

@@ -102,6 +102,8 @@ pub enum Action {
 pub struct ChannelState {
     pub is_congested: bool,
     pub are_relays_congested: bool,
+    /// Whether the transport drops most requests of a search.
+    pub are_searches_limited: bool,
     /// Whether this box receives nothing, or its channel is just recovering.
     pub has_outage: bool,
     /// The same within [`RING_INTERVAL`].

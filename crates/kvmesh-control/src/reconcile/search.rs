@@ -216,6 +216,9 @@ impl Search {
         if !input.is_pulling_revocations || gate.is_overdue(now) {
             gate.add_synced_peers(&self.respondents, input.records);
         }
+        if input.channel.are_searches_limited && now < self.sweep_deadline {
+            self.sweep_deadline = self.sweep_deadline.max(now + SWEEP_DURATION - LOCAL_PERIOD);
+        }
         self.is_spreading &= now < self.sweep_deadline;
         let required_count = match self.is_spreading {
             true => SCATTERED_RESPONSE_COUNT,

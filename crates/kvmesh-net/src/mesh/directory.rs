@@ -133,6 +133,10 @@ impl PeerDirectory for Mutex<State> {
         select_direct_peers(state.link_table.nearby_peers()).to_vec()
     }
 
+    fn list_neighbors(&self) -> Vec<NodeId> {
+        self.lock().link_table.nearby_peers().to_vec()
+    }
+
     fn list_breaker_neighbors(&self) -> Option<Vec<NodeId>> {
         let state = self.lock();
         (state.records.members().len() >= LARGE_MESH_MEMBER_COUNT)

@@ -98,6 +98,7 @@ impl Driver {
         let channel = ChannelState {
             is_congested: has_outage || transport.is_congested(),
             are_relays_congested: transport.are_relays_congested(),
+            are_searches_limited: transport.are_searches_limited(),
             has_outage,
             had_recent_outage: transport.had_channel_outage(RING_INTERVAL),
         };

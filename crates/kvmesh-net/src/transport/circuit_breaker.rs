@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::known_neighbors::merge_neighbors;
 use super::message::is_request;
 use super::service::{PeerDirectory, Service};
 
@@ -39,7 +40,6 @@ const QUIET_PERIOD: Duration = Duration::from_millis(1500);
 const DISSEMINATION_PERIOD: Duration = Duration::from_secs(120);
 /// After a trip of this length, the others may be about to do so for a request.
 const LONG_TRIP_DURATION: Duration = Duration::from_secs(20);
-const MAX_NEIGHBOR_COUNT: usize = 32;
 /// Further messages count as lost.
 const MAX_WAITING_MESSAGE_COUNT: usize = 128;
 
@@ -183,6 +183,8 @@ impl CircuitBreaker {
         if (state.trip_time.is_none() && !is_quiet)
             || self.has_exemption()
             || select_direct_peers(&state.neighbors).contains(&message.peer)
+            // A partition may have left this box only a distant neighbor.
+            || (message.service == Some(Service::Summaries) && !is_quiet)
         {
             return Some(message);
         }
@@ -202,14 +204,11 @@ impl CircuitBreaker {
     }
 
     fn begin_silence(&self, neighbors: Option<Vec<NodeId>>) {
-        let Some(mut neighbors) = neighbors else {
+        let Some(neighbors) = neighbors else {
             return;
         };
         let mut state = self.state.lock();
-        state.neighbors.retain(|id| !neighbors.contains(id));
-        neighbors.append(&mut state.neighbors);
-        neighbors.truncate(MAX_NEIGHBOR_COUNT);
-        state.neighbors = neighbors;
+        merge_neighbors(&mut state.neighbors, neighbors);
         if !state.neighbors.is_empty() && state.start_time.elapsed() >= MIN_RUNNING_TIME {
             state.trip_time = Some(Instant::now() + PING_TIMEOUT);
             self.silence_wakeup.notify_one();
@@ -231,7 +230,7 @@ impl CircuitBreaker {
         }
     }
 
-    fn has_exemption(&self) -> bool {
+    pub fn has_exemption(&self) -> bool {
         Arc::strong_count(&self.exemptions) > 1
     }
 }

@@ -1,6 +1,7 @@
 //! Makes the messages of a starting box wait for their [admission](super::first_contact), and pings
 //! for the responses that it needs.
 
+use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -23,6 +24,8 @@ const TIMEOUT_RANGE: Range<Duration> = Duration::from_secs(4)..Duration::from_se
 const NEIGHBOR_LEAD_TIME: Duration = Duration::from_millis(2);
 /// The time in which a path discovery fails.
 const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_secs(3);
+/// An ordinary box has fewer links to distant peers than this.
+const MIN_SERVER_SOURCE_COUNT: usize = 6;
 
 impl Transport {
     /// Resolves when a message to `peer` is due. Returns false if it must count as lost instead.
@@ -90,6 +93,35 @@ impl Transport {
                 }
             }
             sleep_until(next_time).await;
+        }
+    }
+
+    /// A radio discovers one path a second, in order. The responses of a starting box that hundreds
+    /// ask would delay its neighbors' paths for minutes, so those are discovered first.
+    pub(super) fn record_source(&self, source: SocketAddr) {
+        let is_counted = {
+            let pacer = self.lock_contact_pacer();
+            let sources = &pacer.distant_sources;
+            pacer.is_pacing()
+                && sources.len() < MIN_SERVER_SOURCE_COUNT
+                && !sources.contains(&source)
+        };
+        // Only responses that wait for their paths delay others.
+        if !is_counted || self.socket.socket.count_queued_bytes() == 0 {
+            return;
+        }
+        let neighbors = self.datagrams.neighbors.list_all();
+        let has_source = |id| self.directory.get_address(id) == Some(source);
+        if neighbors.is_empty() || neighbors.iter().any(has_source) {
+            return;
+        }
+        self.lock_contact_pacer().distant_sources.push(source);
+        if self.lock_contact_pacer().distant_sources.len() == MIN_SERVER_SOURCE_COUNT {
+            let is_unheard = |id: &NodeId| self.peers().get_status(id).receive_time.is_none();
+            for peer in neighbors.into_iter().filter(is_unheard) {
+                self.datagrams.silence_budget.lock().admit_peer(peer);
+                self.datagrams.send_ping(peer);
+            }
         }
     }
 

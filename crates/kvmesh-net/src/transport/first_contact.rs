@@ -6,6 +6,7 @@
 //! response just before it, and lasts for one path discovery. See journal/boot-path-discovery.md.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
@@ -25,7 +26,7 @@ pub(super) const BOOT_PERIOD: Duration = Duration::from_secs(60);
 /// range, and needs the rest of the catalogs' 30 s for them.
 const HOLD_PERIOD: Duration = Duration::from_secs(18);
 /// A discovery takes 3 s to fail, and the packets of that time share its floods.
-const ADMISSION_LIFETIME: Duration = Duration::from_millis(2500);
+pub(super) const ADMISSION_LIFETIME: Duration = Duration::from_millis(2500);
 /// Between two admissions of one peer, once a response has been slow. A peer that boots later
 /// contacts this box itself, so these only make up for loss, twice within the catalogs' deadline.
 const READMISSION_INTERVAL: Duration = Duration::from_secs(12);
@@ -83,6 +84,8 @@ pub(super) struct ContactPacer {
     pub direct_peers: Vec<NodeId>,
     /// Whether each peer that this box has heard was booting at its first handshake.
     boot_flags: BTreeMap<NodeId, bool>,
+    /// The first sources of packets other than neighbors.
+    pub distant_sources: Vec<SocketAddr>,
     has_response: bool,
     pub rng: StdRng,
 }
@@ -99,6 +102,7 @@ impl ContactPacer {
             reception_time: None,
             direct_peers: Vec::new(),
             boot_flags: BTreeMap::new(),
+            distant_sources: Vec::new(),
             has_response: false,
             rng,
         }

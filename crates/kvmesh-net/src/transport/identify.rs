@@ -28,6 +28,10 @@ use super::repetition::{COPY_INTERVAL, MAX_COPY_COUNT};
 const REQUEST_PADDING: [u8; 33] = [0; 33];
 /// Makes a loss probe a third as long as its responses, which is QUIC's limit on amplification.
 const PROBE_PADDING: [u8; 222] = [0; 222];
+/// The gap after a loss probe is at least this multiple of its time in the send queue. So probes keep
+/// their rate on an idle, fast channel, and those of many boxes yield to each other.
+const PROBE_GAP_FACTOR: u32 = 40;
+const MAX_PROBE_GAP: Duration = Duration::from_secs(2);
 /// Above this round-trip time, full queues may have dropped the copies, and more would add to them.
 const MAX_UNCONGESTED_ROUND_TRIP_TIME: Duration = Duration::from_millis(600);
 /// A path that delivers this many of the copies needs no repetition.
@@ -162,6 +166,7 @@ pub(super) struct Identifier {
     rng: Mutex<StdRng>,
     limiter: Mutex<ResponseLimiter>,
     requests: Mutex<BTreeMap<Nonce, Request>>,
+    next_probe_time: Mutex<Instant>,
     responses: broadcast::Sender<Response>,
 }
 
@@ -173,6 +178,7 @@ impl Identifier {
             rng: Mutex::new(rng),
             limiter: Mutex::new(ResponseLimiter::new()),
             requests: Mutex::default(),
+            next_probe_time: Mutex::new(Instant::now()),
             responses: broadcast::Sender::new(RESPONSE_QUEUE_CAPACITY),
         }
     }
@@ -189,7 +195,11 @@ impl Identifier {
                 if index > 0 {
                     sleep_until(start_time + schedule.duration * index / indices.end).await;
                 }
-                self.send_request(address, padding);
+                if padding.len() != PROBE_PADDING.len() {
+                    self.send_request(address, padding);
+                } else if *self.next_probe_time.lock() <= Instant::now() {
+                    self.send_probe(address).await;
+                }
             }
             pending().await
         };
@@ -225,6 +235,16 @@ impl Identifier {
             path_load,
             is_full: first.kind == ResponseKind::Full,
         })
+    }
+
+    async fn send_probe(&self, address: SocketAddr) {
+        let send_time = Instant::now();
+        self.send_request(address, &PROBE_PADDING);
+        let wait = self
+            .socket
+            .time_departure(MAX_PROBE_GAP / PROBE_GAP_FACTOR)
+            .await;
+        *self.next_probe_time.lock() = send_time + PROBE_GAP_FACTOR * wait;
     }
 
     fn send_request(&self, address: SocketAddr, padding: &[u8]) {

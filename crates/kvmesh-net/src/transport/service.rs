@@ -136,7 +136,12 @@ pub trait PeerDirectory: Send + Sync {
         Vec::new()
     }
 
-    /// The reachable neighbors, nearest first. `None` in a mesh that needs no circuit breaker.
+    /// The reachable neighbors, nearest first.
+    fn list_neighbors(&self) -> Vec<NodeId> {
+        Vec::new()
+    }
+
+    /// The same, but `None` in a mesh that needs no circuit breaker.
     fn list_breaker_neighbors(&self) -> Option<Vec<NodeId>> {
         None
     }

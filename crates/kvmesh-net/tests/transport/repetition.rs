@@ -168,3 +168,27 @@ fn maximized_repetition_gets_twice_as_many_copies_of_the_reply() {
         assert_eq!([&client, &server].map(count_sent_packets), [16, 32]);
     });
 }
+
+#[test]
+fn loss_probes_keep_their_rate_only_on_a_fast_channel() {
+    let schedule = IdentifySchedule {
+        probe_count: 144,
+        ..PROBE_SCHEDULE
+    };
+    for (mbps, expected_counts) in [(8.0, 140..=144), (0.5, 20..=48)] {
+        run_simulation(async {
+            let (network, client, _server) = start_pair(LinkConfig {
+                link_mbps: [mbps; 2],
+                ..LinkConfig::flat(2)
+            });
+            network.set_packet_filter(|_| false);
+            let identify = (client.transport).identify_on_schedule(get_node_address(1), schedule);
+            assert_eq!(identify.await, None);
+            let probe_count = count_sent_packets(&client);
+            assert!(
+                expected_counts.contains(&probe_count),
+                "probe_count is {probe_count} at {mbps} Mbps"
+            );
+        });
+    }
+}

@@ -1,5 +1,6 @@
 //! Neighbor discovery and summary replication in virtual time.
 
+mod backpressure;
 mod circuit_breaker;
 mod cluster;
 mod discovery;
