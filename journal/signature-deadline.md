@@ -21,7 +21,7 @@ The neighbor is asked as soon as its summary arrives, so signatures spread from 
 A text that takes over 10 s starts that search during its prompt, because a verifier that started at the first token would finish too late.
 
 **One rate.** Failing searches for common signatures are limited per box, across all templates, to what gives 48 per 15 s in the mesh. While a signer is computing or none responds, the limit is one per box and 15 s.
-Each template's retries slow to a quarter of the time since a recovery or a change of the signers.
+A box whose prompts have used the block is exempt until its third refusal. Each template's retries slow to a quarter of the time since a recovery or a change of the signers.
 
 ## Limits
 
@@ -29,7 +29,7 @@ Each template's retries slow to a quarter of the time since a recovery or a chan
 - A verifier that becomes busy near the end of a long text is replaced by one that starts from nothing.
 - A verifier of 0.8.0, or a dishonest one, keeps the turn for one computation and 10 s, as before. Neighbors of 0.8.0 are not asked.
 - A copy that no prompt of its box has used yields to congested relays, except on a sample of the boxes.
-- Among hundreds of boxes, one that lacks common signatures after a refusal asks again only after minutes, unless a neighbor lists them, the signers change or a prompt uses the text.
+- Among hundreds of boxes, one that lacks common signatures after a refusal, or after three if it has used the block, asks again only after minutes, unless a neighbor lists them, the signers change or a prompt uses the text.
 
 ## Options
 
@@ -49,6 +49,7 @@ These were argued, and only the chosen design was built.
 
 - Requests for copies let a member spend more than its share: 754 s of another box's engine, against a test's limit of 740 s. They are now charged to the text's only user too.
 - A box that had blocked a text's only origin made three verifiers compute it in vain. It now asks nobody.
+- Pacing every common search left seed 70026 of 600 boxes failing, with 129 s of an allowed 32 s, as before this change. It passes with the exemption for used blocks, which came after the measurements below.
 - The new timing exposed [P1000](bugs/P1000-handover-ends-the-only-advertisement.md).
 
 ## Cost
@@ -64,3 +65,6 @@ One simulation each of 600 boxes, with workload seed 4901 and SmolLM2's profile,
 | p99 | 0.80 → 0.78 s | 5.82 → 6.16 s |
 
 With real processes, a block whose first verifier was busy reached all catalogs 13.7 s after its save, instead of 61 s.
+
+Before that exemption, 500 new small seeds had no violation, 200 of them under `hwmp`. Seed 70007 of 600 boxes and the large case `seed-1027` passed.
+In `one-relay-serves-many-slow-boxes`, the worst wait for a signature fell from 42 s to under 1 s, and a catalog is still 20 s late.

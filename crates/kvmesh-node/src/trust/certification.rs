@@ -197,6 +197,7 @@ impl Certifier {
             !is_published && !is_requested && !self.templates.library().is_marked_here(&version.id);
         let is_common = signing_start.is_some() || is_copy;
         let signing_time = estimate_signing_time(&self.env, template.token_count);
+        let has_usage = self.cache.lock_usage().get(&template.key_hash).is_some();
         let max_jitter = SEARCH_JITTER_PER_MEMBER * self.env.count_members() as u32;
         let mut schedule = self.schedule.lock();
         change(schedule.repairs.entry(version).or_insert_with(|| {
@@ -206,7 +207,7 @@ impl Certifier {
                     (max_jitter.min(MAX_SEARCH_JITTER)).mul_f64(self.env.lock_rng().random());
             }
             let mut repair = Repair::new(template.text, template.key_hash, deadline);
-            repair.is_common = is_common;
+            (repair.is_common, repair.has_usage) = (is_common, has_usage);
             repair
         }));
         self.repair_added.notify_one();
@@ -236,11 +237,10 @@ impl Certifier {
     async fn collect_attestations(&self, template: &Template) -> Option<Outcome> {
         let version = template.version;
         (!self.is_complete(version)).then_some(())?;
-        let (lookup, is_used, is_common) = {
+        let (lookup, is_used, is_probe) = {
             let schedule = self.schedule.lock();
             let repair = schedule.repairs.get(&version)?;
-            let is_common = repair.is_common && !repair.is_requested;
-            (repair.lookup.clone(), repair.is_used, is_common)
+            (repair.lookup.clone(), repair.is_used, repair.is_probe())
         };
         let lookup = lookup.unwrap_or_else(|| create_lookup(&self.env));
         self.ask_neighbor(version, &lookup.0).await;
@@ -255,7 +255,7 @@ impl Certifier {
 
         let mode = if self.needs_announcement(version) {
             SearchMode::Announce
-        } else if is_common && !self.draw_requester(MIN_RETRY_INTERVAL) {
+        } else if is_probe && !self.draw_requester(MIN_RETRY_INTERVAL) {
             SearchMode::Probe
         } else {
             SearchMode::Complete

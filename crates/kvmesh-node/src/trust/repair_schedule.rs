@@ -18,6 +18,8 @@ pub const MIN_RETRY_INTERVAL: Duration = Duration::from_secs(15);
 pub const REQUEST_INTERVAL: Duration = Duration::from_secs(120);
 /// The searches that fail in the whole mesh per [`MIN_RETRY_INTERVAL`], if all boxes lack the same signatures.
 const MAX_REQUESTER_COUNT: f64 = 48.0;
+/// Few boxes may hold a text, so one that has used it searches unpaced until this many refusals.
+const MAX_UNPACED_REFUSAL_COUNT: usize = 3;
 /// The schedule starts no repair beside this many. The other tasks are left to prompts.
 const MAX_RUNNING_REPAIR_COUNT: usize = 16;
 /// So that a mesh without working verifiers stays quiet.
@@ -37,6 +39,8 @@ pub struct Repair {
     pub is_common: bool,
     /// Whether a prompt of this box has used the template.
     pub is_used: bool,
+    /// Like `is_used`, but also before this repair, and for the block with `key_hash`.
+    pub has_usage: bool,
     /// Whether a prompt, a copy or a peer has requested a search that has not started yet.
     pub is_requested: bool,
     /// Whether it is retried: it has a withheld block, or this box is its trusted origin.
@@ -49,6 +53,7 @@ pub struct Repair {
     failure_time: Option<Instant>,
     /// Of the last event after which a search may succeed.
     cause_time: Instant,
+    refusal_count: usize,
     asked_neighbors: BTreeSet<NodeId>,
 }
 
@@ -59,6 +64,8 @@ impl Repair {
             key_hash,
             is_common: false,
             is_used: false,
+            has_usage: false,
+            refusal_count: 0,
             is_requested: false,
             is_needed: false,
             lookup: None,
@@ -67,6 +74,17 @@ impl Repair {
             cause_time: deadline,
             asked_neighbors: BTreeSet::new(),
         }
+    }
+
+    fn is_paced(&self) -> bool {
+        let is_urgent =
+            (self.is_used || self.has_usage) && self.refusal_count < MAX_UNPACED_REFUSAL_COUNT;
+        self.is_common && !self.is_requested && !is_urgent
+    }
+
+    /// Whether hundreds of boxes may be starting the same search.
+    pub fn is_probe(&self) -> bool {
+        self.is_paced() || (self.is_common && !self.is_requested && !self.has_failed())
     }
 
     fn has_failed(&self) -> bool {
@@ -112,12 +130,12 @@ pub struct RepairSchedule {
 
 impl RepairSchedule {
     fn is_search_due(&self, repair: &Repair, now: Instant) -> bool {
-        let is_paced = repair.is_common && self.common_search_time.is_some_and(|time| now < time);
+        let is_paced = repair.is_paced() && self.common_search_time.is_some_and(|time| now < time);
         repair.get_due_time() <= now && (repair.is_requested || (repair.is_needed && !is_paced))
     }
 
     /// The repairs to start beside the `running` ones: those that `has_neighbor` can complete, and
-    /// those whose search is due. With `yields`, that excludes the common ones that no prompt has used.
+    /// those whose search is due. With `yields`, that excludes the paced ones.
     pub fn select_repairs(
         &self,
         running: &[TemplateVersion],
@@ -133,9 +151,9 @@ impl RepairSchedule {
         repairs.sort_by_key(|(_, repair)| (repair.has_failed(), repair.get_due_time()));
         let mut has_paced_search = false;
         repairs.retain(|(_, repair)| {
-            let is_paced = repair.is_common && !repair.is_requested;
+            let is_paced = repair.is_paced();
             let is_due = self.is_search_due(repair, now)
-                && !(is_paced && (has_paced_search || (yields && !repair.is_used)))
+                && !(is_paced && (has_paced_search || yields))
                 && (!repair.has_failed() || retry_count < MAX_RUNNING_RETRY_COUNT);
             has_paced_search |= is_due && is_paced;
             retry_count += usize::from(is_due && repair.has_failed());
@@ -156,7 +174,7 @@ impl RepairSchedule {
         let Some(repair) = repair.filter(|repair| self.is_search_due(repair, now)) else {
             return false;
         };
-        if repair.is_common && !repair.is_requested {
+        if repair.is_paced() {
             self.common_search_time = Some(now + get_search_interval(member_count));
         }
         true
@@ -172,11 +190,12 @@ impl RepairSchedule {
             Outcome::Pending | Outcome::NoResponse => Some(MIN_RETRY_INTERVAL),
             Outcome::Refused => None,
         };
-        if let Some(interval) = max_interval.filter(|_| repair.is_common && !repair.is_requested) {
+        if let Some(interval) = max_interval.filter(|_| repair.is_paced()) {
             self.common_search_time = self.common_search_time.min(Some(now + interval));
         }
         (repair.is_requested, repair.lookup) = (false, None);
         repair.failure_time = Some(now);
+        repair.refusal_count += usize::from(outcome == Outcome::Refused);
         repair.asked_neighbors.clear();
         if outcome == Outcome::Signed {
             self.repairs.remove(&version);
@@ -255,6 +274,21 @@ mod tests {
         (schedule.repairs.values_mut()).for_each(|repair| repair.request_search(None, now));
         assert!(!schedule.start_search(versions[1], 600, now));
         assert!(schedule.start_search(versions[2], 600, now));
+    }
+
+    #[test]
+    fn used_text_is_searched_three_times_before_it_is_paced() {
+        let (mut schedule, start) = (RepairSchedule::default(), Instant::now());
+        let [other, used] = [0, 1].map(|index| insert_repair(&mut schedule, index, start));
+        schedule.repairs.get_mut(&used).unwrap().has_usage = true;
+        assert!(schedule.start_search(other, 600, start));
+        schedule.finish_search(other, Outcome::Refused, start);
+        for index in 0..4 {
+            let now = start + index * MIN_RETRY_INTERVAL;
+            assert_eq!(schedule.repairs[&used].is_probe(), [0, 3].contains(&index));
+            assert_eq!(schedule.start_search(used, 600, now), index < 3);
+            schedule.finish_search(used, Outcome::Refused, now);
+        }
     }
 
     #[test]
