@@ -9,3 +9,14 @@ On four CPUs of a quiet Zen 3, 32 tokens with SmolLM2's shape took 0.12 to 0.17 
 A model that runs on llama.cpp's backend still has its barriers.
 
 **Tests.** `a_job_does_not_wait_for_a_worker_that_never_runs` and `idle_workers_sleep`.
+
+## On llama.cpp's backend
+
+**Fix.** Spinning threads use every CPU that they get, so the process's CPU time during a batch tells how many those are. The next batches use that many threads.
+All threads are tried again after 20 times the stalled duration, and at most 60 s. No result depends on the thread count.
+
+**Rejected by reasoning.** ggml's barrier can sleep only with OpenMP, which would add a library to every package.
+
+**Limit.** One batch stalls at each retry. Another thread of the box's own process is not noticed.
+
+**Test.** `thread_count_follows_the_cpus_that_other_processes_leave`.

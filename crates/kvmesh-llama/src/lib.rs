@@ -25,6 +25,7 @@ mod special_tokens;
 pub mod state_layout;
 #[cfg(test)]
 mod tests;
+mod thread_limit;
 mod tokenizer;
 mod tool_signature;
 mod worker;

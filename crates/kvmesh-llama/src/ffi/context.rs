@@ -4,12 +4,14 @@ use std::ffi::c_void;
 use std::ops::Range;
 use std::ptr::{NonNull, null_mut};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use kvmesh_core::Token;
 use llama_cpp_sys_2 as sys;
 use tokio_util::sync::CancellationToken;
 
 use super::{Weights, take_logged_error};
+use crate::thread_limit::ThreadLimit;
 
 const MAIN_SEQUENCE: i32 = 0;
 /// llama.cpp serializes whole sequences only, so a range is exported and imported through this one.
@@ -47,6 +49,7 @@ pub struct Context {
     max_batch_tokens: usize,
     has_logits: bool,
     pool: *mut sys::ggml_threadpool,
+    thread_limit: ThreadLimit,
 }
 
 // SAFETY: a context has no thread affinity, and every call needs `&mut self` or only reads.
@@ -97,6 +100,7 @@ impl Context {
             max_batch_tokens,
             has_logits: false,
             pool,
+            thread_limit: ThreadLimit::new(thread_count, Instant::now()),
         })
     }
 
@@ -136,15 +140,20 @@ impl Context {
         };
         let context = self.context.as_ptr();
         take_logged_error();
+        let (started_at, start_cpu_time) = (Instant::now(), read_cpu_time());
+        let thread_count = self.thread_limit.select_thread_count(started_at) as i32;
         // SAFETY: the batch's arrays outlive the call, which validates the tokens. The callback is
         // removed before the borrow of `interrupt` ends.
         let status = unsafe {
             let callback_data = std::ptr::from_ref(interrupt).cast_mut().cast();
             sys::llama_set_abort_callback(context, Some(is_interrupted), callback_data);
+            sys::llama_set_n_threads(context, thread_count, thread_count);
             let status = sys::llama_decode(context, batch);
             sys::llama_set_abort_callback(context, None, null_mut());
             status
         };
+        let cpu_time = read_cpu_time().saturating_sub(start_cpu_time);
+        (self.thread_limit).record_batch(started_at.elapsed(), cpu_time, Instant::now());
         self.has_logits = needs_logits && status == 0;
         match status {
             0 => Ok(DecodeOutcome::Completed),
@@ -246,6 +255,17 @@ impl Drop for Context {
             sys::ggml_threadpool_free(self.pool);
         }
     }
+}
+
+/// Of all threads of the process.
+fn read_cpu_time() -> Duration {
+    // SAFETY: zero is a valid time, and the pointer is valid during the call.
+    let time = unsafe {
+        let mut time = std::mem::zeroed();
+        libc::clock_gettime(libc::CLOCK_PROCESS_CPUTIME_ID, &mut time);
+        time
+    };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 unsafe extern "C" fn is_interrupted(callback_data: *mut c_void) -> bool {
