@@ -39,8 +39,10 @@ pub struct ModelInfo {
     /// Bytes that exported state lacks but is charged for on flash and on the air. The lab
     /// uses it to run calibrated sizes with compact payloads. It is 0 everywhere else.
     pub padding_bytes_per_token: usize,
-    /// The smallest prefill batch that runs at full speed. A power of two, at most 256.
+    /// The smallest prefill batch that runs at nearly full speed. A power of two, at most 256.
     pub prefill_step_tokens: usize,
+    /// The smallest one that runs at full speed.
+    pub prefill_batch_tokens: usize,
     /// The tokens that all snapshots and state copies together may hold. 0 if the engine cannot suspend.
     pub max_snapshot_tokens: usize,
     /// The fetched state that all prompts together may hold until the engine imports it.
@@ -229,8 +231,16 @@ pub trait Engine: Send {
     /// Returns the state of each range. Equal tokens give equal bytes, however the state arose.
     async fn export(&mut self, token_ranges: Vec<Range<usize>>) -> Result<Vec<Bytes>, EngineError>;
 
+    /// Like `export`, also for generated state that no prefill reproduces. Only the same answer may import it.
+    async fn export_generated(
+        &mut self,
+        token_ranges: Vec<Range<usize>>,
+    ) -> Result<Vec<Bytes>, EngineError> {
+        self.export(token_ranges).await
+    }
+
     /// Copies the state from position `start` on, and takes the sampler with its pending token.
-    /// `start` is a slice boundary within the prefilled tokens. Logits are not kept, so this must
+    /// `start` is a slice boundary. Logits are not kept, so this must
     /// not be called between a prompt's last prefill and its first token.
     async fn suspend(&mut self, start: usize) -> Result<Snapshot, EngineError>;
 
@@ -247,6 +257,9 @@ pub trait Engine: Send {
 
     /// Appends `copy`. The engine holds exactly the tokens that preceded it.
     async fn append_copy(&mut self, copy: StateCopy) -> Result<(), EngineError>;
+
+    /// Declares that state copies take the memory of `token_count` tokens of the unused context.
+    fn set_copied_tokens(&mut self, _token_count: usize) {}
 
     /// Prepares sampling. The next call is `prefill` of at least the prompt's last token.
     async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError>;

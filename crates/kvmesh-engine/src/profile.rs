@@ -16,7 +16,11 @@ pub struct EngineProfile {
     pub prefill_tokens_per_s: f64,
     /// See [`crate::ModelInfo::prefill_step_tokens`].
     pub prefill_step_tokens: usize,
-    /// Slows only a real model. The stand-in's decode time is a setting of its own.
+    /// The stand-in computes this many tokens at once, and an interruption discards them. `None`: it
+    /// finishes a few tokens instead.
+    #[serde(default)]
+    pub prefill_batch_tokens: Option<usize>,
+    /// Slows a real model, and the stand-in's short batches. The stand-in's decode time is a setting of its own.
     #[serde(default)]
     pub decode_s_per_token: f64,
     pub import_s_per_token: f64,
@@ -64,6 +68,7 @@ impl Default for EngineProfile {
             state_bytes_per_token: STATE_BYTES_PER_TOKEN,
             prefill_tokens_per_s: CALIBRATED_PREFILL_TOKENS_PER_S,
             prefill_step_tokens: PREFILL_STEP_TOKENS,
+            prefill_batch_tokens: None,
             decode_s_per_token: 0.0,
             import_s_per_token: 0.0,
             export_s_per_token: 0.0,
@@ -84,9 +89,11 @@ impl EngineProfile {
         let prefill_rate = self.prefill_tokens_per_s;
         let read_rate = self.flash_read_bytes_per_s.unwrap_or(1e12);
         let snapshot_time_s = self.get_snapshot_s_per_token();
+        let batch_tokens = self.prefill_batch_tokens.unwrap_or(1) as f64;
         for (name, value, min, max) in [
             ("state_bytes_per_token", state_bytes, 8.0, 262_144.0),
             ("prefill_tokens_per_s", prefill_rate, 0.01, 1e6),
+            ("prefill_batch_tokens", batch_tokens, 1.0, 65_536.0),
             ("decode_s_per_token", self.decode_s_per_token, 0.0, 100.0),
             ("import_s_per_token", self.import_s_per_token, 0.0, 100.0),
             ("export_s_per_token", self.export_s_per_token, 0.0, 100.0),
@@ -125,6 +132,14 @@ impl EngineProfile {
 
     pub fn get_snapshot_s_per_token(&self) -> f64 {
         self.snapshot_s_per_token.unwrap_or(self.export_s_per_token)
+    }
+
+    /// What a batch takes whatever its size, mostly for reading the weights. A generated token is a
+    /// batch of one, and `prefill_tokens_per_s` is the rate of full batches.
+    pub fn compute_batch_overhead_s(&self) -> f64 {
+        let overhead_s = self.decode_s_per_token - self.prefill_tokens_per_s.recip();
+        self.prefill_batch_tokens
+            .map_or(0.0, |_| overhead_s.max(0.0))
     }
 
     /// The time to read the state of `token_count` tokens from flash and to import it.

@@ -47,7 +47,8 @@ pub fn throttle_model(mut model: Model, profile: &EngineProfile) -> Model {
     let pace = Pace {
         prefill_tokens_per_s,
         step_tokens,
-        is_step_interruptible: true,
+        interruption: Interruption::EndsDelay,
+        step_overhead: Duration::ZERO,
         decode_time: Duration::from_secs_f64(profile.decode_s_per_token),
         import_time: Duration::from_secs_f64(profile.import_s_per_token),
         export_time: Duration::from_secs_f64(profile.export_s_per_token),
@@ -57,12 +58,23 @@ pub fn throttle_model(mut model: Model, profile: &EngineProfile) -> Model {
     model
 }
 
+/// What an interrupt does to the running step of a prefill.
+#[derive(Clone, Copy)]
+pub(crate) enum Interruption {
+    WaitsForStep,
+    /// The rest of the step is free.
+    EndsDelay,
+    /// Only for an engine that takes no time itself.
+    DiscardsStep,
+}
+
 pub(crate) struct Pace {
     /// Positive, and infinite for no delay.
     pub prefill_tokens_per_s: f64,
     pub step_tokens: usize,
-    /// Whether an interrupt ends a step's delay, which makes the rest of that step free.
-    pub is_step_interruptible: bool,
+    pub interruption: Interruption,
+    /// The part of a full step's time that a shorter one takes too.
+    pub step_overhead: Duration,
     /// Per generated token.
     pub decode_time: Duration,
     /// Per imported token.
@@ -85,6 +97,12 @@ struct ThrottledEngine {
     inner: Box<dyn Engine>,
     pace: Pace,
     pacer: Pacer,
+}
+
+impl ThrottledEngine {
+    fn compute_export_time(&self, token_ranges: &[Range<usize>]) -> Duration {
+        self.pace.export_time * token_ranges.iter().map(Range::len).sum::<usize>() as u32
+    }
 }
 
 #[async_trait]
@@ -111,14 +129,25 @@ impl Engine for ThrottledEngine {
                 break;
             }
             let start_time = Instant::now();
-            self.inner.prefill(step, interrupt).await?;
+            let missing_share = 1.0 - step.len() as f64 / self.pace.step_tokens as f64;
             let duration =
-                Duration::from_secs_f64(step.len() as f64 / self.pace.prefill_tokens_per_s);
+                Duration::from_secs_f64(step.len() as f64 / self.pace.prefill_tokens_per_s)
+                    + self.pace.step_overhead.mul_f64(missing_share);
             let delay = self.pacer.finish_step(start_time, duration);
-            if self.pace.is_step_interruptible {
-                interrupt.run_until_cancelled(delay).await;
-            } else {
-                delay.await;
+            match self.pace.interruption {
+                Interruption::WaitsForStep => {
+                    self.inner.prefill(step, interrupt).await?;
+                    delay.await;
+                }
+                Interruption::EndsDelay => {
+                    self.inner.prefill(step, interrupt).await?;
+                    interrupt.run_until_cancelled(delay).await;
+                }
+                Interruption::DiscardsStep => {
+                    if interrupt.run_until_cancelled(delay).await.is_some() {
+                        self.inner.prefill(step, interrupt).await?;
+                    }
+                }
             }
         }
         Ok(())
@@ -136,9 +165,18 @@ impl Engine for ThrottledEngine {
     }
 
     async fn export(&mut self, token_ranges: Vec<Range<usize>>) -> Result<Vec<Bytes>, EngineError> {
-        let token_count: usize = token_ranges.iter().map(Range::len).sum();
-        let (start_time, duration) = (Instant::now(), self.pace.export_time * token_count as u32);
+        let (start_time, duration) = (Instant::now(), self.compute_export_time(&token_ranges));
         let states = self.inner.export(token_ranges).await?;
+        self.pacer.finish_step(start_time, duration).await;
+        Ok(states)
+    }
+
+    async fn export_generated(
+        &mut self,
+        token_ranges: Vec<Range<usize>>,
+    ) -> Result<Vec<Bytes>, EngineError> {
+        let (start_time, duration) = (Instant::now(), self.compute_export_time(&token_ranges));
+        let states = self.inner.export_generated(token_ranges).await?;
         self.pacer.finish_step(start_time, duration).await;
         Ok(states)
     }
@@ -180,6 +218,10 @@ impl Engine for ThrottledEngine {
         self.inner.append_copy(copy).await?;
         self.pacer.finish_step(start_time, duration).await;
         Ok(())
+    }
+
+    fn set_copied_tokens(&mut self, token_count: usize) {
+        self.inner.set_copied_tokens(token_count);
     }
 
     async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {

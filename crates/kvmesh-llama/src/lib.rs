@@ -52,7 +52,7 @@ use crate::memory_size::MemorySize;
 use crate::model_files::hash_model_files;
 pub use crate::model_files::{count_model_bytes, list_model_files};
 use crate::probe::ProbeReport;
-use crate::sequence::{ALIGNED_BATCH_TOKENS, ExactSequence, FallbackSequence};
+use crate::sequence::{ALIGNED_BATCH_TOKENS, ExactSequence, FallbackSequence, MAX_BATCH_TOKENS};
 use crate::session::LlamaSession;
 use crate::tokenizer::LlamaTokenizer;
 
@@ -258,6 +258,10 @@ fn load_session(
         max_snapshot_tokens: match report.state_reuse {
             StateReuse::Unsupported { .. } => 0,
             _ => limits.snapshot_bytes / token_bytes,
+        },
+        prefill_batch_tokens: match report.state_reuse {
+            StateReuse::Aligned { .. } => ALIGNED_BATCH_TOKENS,
+            _ => MAX_BATCH_TOKENS,
         },
         max_fetched_bytes: limits.fetched_bytes,
         max_unsaved_bytes: limits.unsaved_bytes,

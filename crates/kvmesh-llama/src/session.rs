@@ -32,6 +32,8 @@ pub struct LlamaSession {
     /// The predicted tokens after `tokens`, whose logits the sequence has already.
     draft: VecDeque<Token>,
     capacity_tokens: usize,
+    /// See [`kvmesh_engine::Engine::set_copied_tokens`].
+    pub copied_tokens: usize,
     sampler: Option<Sampler>,
     drafter: Option<Drafter>,
     /// Returned by `generate_token`, and not yet in `tokens`.
@@ -46,6 +48,7 @@ impl LlamaSession {
             tokens: Vec::new(),
             draft: VecDeque::new(),
             capacity_tokens,
+            copied_tokens: 0,
             sampler: None,
             drafter: None,
             pending_token: None,
@@ -91,6 +94,7 @@ impl LlamaSession {
     ) -> Result<(), EngineError> {
         let start = self.tokens.len();
         self.prepare_append(tokens.len())?;
+        self.sequence.check_reusable(start)?;
         self.tokens.extend(tokens);
         let result = self.sequence.prefill(&self.tokens, interrupt);
         self.tokens.truncate(self.sequence.token_count().max(start));
@@ -120,6 +124,11 @@ impl LlamaSession {
 
     pub fn export(&mut self, range: Range<usize>) -> Result<Bytes, EngineError> {
         self.check_reusable_range(&range)?;
+        self.sequence.export(range)
+    }
+
+    pub fn export_generated(&mut self, range: Range<usize>) -> Result<Bytes, EngineError> {
+        self.check_range(&range)?;
         self.sequence.export(range)
     }
 
@@ -190,14 +199,15 @@ impl LlamaSession {
         self.sequence.append_generated(&self.tokens, 1)
     }
 
-    /// On a small box, the logits of a long draft use the memory of the unused context. The decoded
-    /// blocks have the other half of it.
+    /// On a small box, the logits of a long draft use up to half of the memory of the unused context,
+    /// as far as the decoded blocks leave it.
     fn count_max_draft_tokens(&self) -> usize {
         let free_tokens = self.capacity_tokens - self.tokens.len();
         if !has_small_memory() {
             return free_tokens;
         }
-        let free_bytes = free_tokens * self.sequence.count_cache_bytes_per_token() / 2;
+        let spare_tokens = (free_tokens / 2).min(free_tokens.saturating_sub(self.copied_tokens));
+        let free_bytes = spare_tokens * self.sequence.count_cache_bytes_per_token();
         let row_bytes = self.weights.vocabulary_size() * size_of::<f32>();
         free_tokens.min(MIN_DRAFT_TOKENS + free_bytes / row_bytes)
     }
@@ -213,20 +223,24 @@ impl LlamaSession {
     fn prepare_append(&mut self, added_token_count: usize) -> Result<(), EngineError> {
         self.pending_token = None;
         self.discard_draft()?;
-        self.sequence.check_reusable(self.tokens.len())?;
         // New state is mapped, and so cannot reuse what earlier state has left in the heap.
         release_free_memory();
         self.check_capacity(added_token_count)
     }
 
     fn check_reusable_range(&self, range: &Range<usize>) -> Result<(), EngineError> {
+        self.check_range(range)?;
+        self.sequence.check_reusable(range.end)
+    }
+
+    fn check_range(&self, range: &Range<usize>) -> Result<(), EngineError> {
         if range.end > self.tokens.len() || range.is_empty() {
             return Err(Internal(format!(
                 "cannot read the state of tokens {range:?} of {} tokens",
                 self.tokens.len()
             )));
         }
-        self.sequence.check_reusable(range.end)
+        Ok(())
     }
 
     fn check_capacity(&self, added_token_count: usize) -> Result<(), EngineError> {

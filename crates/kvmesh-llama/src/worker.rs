@@ -25,6 +25,7 @@ pub struct LlamaEngine {
     /// Must be declared, and thus dropped, after `jobs`.
     _thread: JoinOnDrop,
     token_count: usize,
+    copied_tokens: usize,
 }
 
 /// The process's exit destroys llama.cpp's static objects, which crashes a thread that still computes.
@@ -49,6 +50,7 @@ impl LlamaEngine {
             jobs,
             _thread: JoinOnDrop(Some(thread)),
             token_count: 0,
+            copied_tokens: 0,
         })
     }
 
@@ -126,6 +128,19 @@ impl Engine for LlamaEngine {
         .await
     }
 
+    async fn export_generated(
+        &mut self,
+        token_ranges: Vec<Range<usize>>,
+    ) -> Result<Vec<Bytes>, EngineError> {
+        self.run_job(|session| {
+            token_ranges
+                .into_iter()
+                .map(|range| session.export_generated(range))
+                .collect()
+        })
+        .await
+    }
+
     async fn suspend(&mut self, start: usize) -> Result<Snapshot, EngineError> {
         self.run_job(move |session| session.suspend(start)).await
     }
@@ -149,6 +164,10 @@ impl Engine for LlamaEngine {
             .await
     }
 
+    fn set_copied_tokens(&mut self, token_count: usize) {
+        self.copied_tokens = token_count;
+    }
+
     async fn set_sampling(&mut self, sampling: &Sampling) -> Result<(), EngineError> {
         let sampling = sampling.clone();
         self.run_job(move |session| session.set_sampling(&sampling))
@@ -156,6 +175,11 @@ impl Engine for LlamaEngine {
     }
 
     async fn generate_token(&mut self) -> Result<Option<GeneratedToken>, EngineError> {
-        self.run_job(LlamaSession::generate_token).await
+        let copied_tokens = self.copied_tokens;
+        self.run_job(move |session| {
+            session.copied_tokens = copied_tokens;
+            session.generate_token()
+        })
+        .await
     }
 }

@@ -19,7 +19,7 @@ use kvmesh_core::codec::encode;
 use kvmesh_core::digest::{Digest, Fingerprint};
 use tokio_util::sync::CancellationToken;
 
-use crate::throttle::{Pace, throttle_engine};
+use crate::throttle::{Interruption, Pace, throttle_engine};
 use crate::{
     Engine, EngineError, EngineProfile, GeneratedToken, Model, ModelInfo, OutputFormat, Sampling,
     Snapshot, StateCopy, StateReuse,
@@ -86,6 +86,7 @@ impl StandInConfig {
             prefill_tokens_per_s: None,
             decode_time: Duration::ZERO,
             profile: EngineProfile {
+                decode_s_per_token: 0.0,
                 import_s_per_token: 0.0,
                 export_s_per_token: 0.0,
                 snapshot_s_per_token: None,
@@ -133,8 +134,12 @@ pub fn load_model(config: StandInConfig) -> Model {
     });
     let pace = Pace {
         prefill_tokens_per_s: config.prefill_tokens_per_s.unwrap_or(f64::INFINITY),
-        step_tokens: PREFILL_STEP_TOKENS,
-        is_step_interruptible: false,
+        step_tokens: profile.prefill_batch_tokens.unwrap_or(PREFILL_STEP_TOKENS),
+        interruption: match profile.prefill_batch_tokens {
+            Some(_) => Interruption::DiscardsStep,
+            None => Interruption::WaitsForStep,
+        },
+        step_overhead: Duration::from_secs_f64(profile.compute_batch_overhead_s()),
         decode_time: config.decode_time,
         import_time: Duration::from_secs_f64(profile.import_s_per_token),
         export_time: Duration::from_secs_f64(profile.export_s_per_token),
@@ -153,6 +158,8 @@ pub fn load_model(config: StandInConfig) -> Model {
             uncoded_state_reason: None,
             padding_bytes_per_token: config.get_padding_bytes_per_token(),
             prefill_step_tokens: profile.prefill_step_tokens,
+            prefill_batch_tokens: (profile.prefill_batch_tokens)
+                .unwrap_or(profile.prefill_step_tokens),
             max_snapshot_tokens: profile.max_snapshot_tokens,
             max_fetched_bytes: profile.max_fetched_bytes,
             max_unsaved_bytes: profile.max_unsaved_bytes,

@@ -133,6 +133,7 @@ pub async fn calibrate_engine(options: CalibrateOptions) -> Result<ExitCode> {
         state_bytes_per_token: rounds[0].0.state_bytes.div_ceil(token_count),
         prefill_tokens_per_s: round_decimal(CALIBRATED_PREFILL_TOKENS_PER_S / prefill_share, 2),
         prefill_step_tokens: info.prefill_step_tokens,
+        prefill_batch_tokens: Some(info.prefill_batch_tokens),
         decode_s_per_token: scale_share(compute_share(|cost| cost.decode_s)),
         import_s_per_token: scale_share(import_share),
         export_s_per_token: scale_share(export_share),

@@ -43,7 +43,6 @@ impl LlamaSession {
                 "cannot suspend {end} tokens from position {start}"
             )));
         }
-        self.sequence.check_reusable(start)?;
         let content = SessionSnapshot {
             chunks: ((start..end).step_by(BLOCK_TOKENS))
                 .map(|first| self.copy_chunk(first..end.min(first + BLOCK_TOKENS)))

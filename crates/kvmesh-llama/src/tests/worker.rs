@@ -7,8 +7,10 @@ use kvmesh_engine::{Engine, EngineError};
 use tokio_util::sync::CancellationToken;
 
 use super::generated_model::ModelSpec;
-use super::load_test_model;
+use super::{load_test_model, prefill_tokens};
 use crate::probe::hash_logits;
+use crate::session::LlamaSession;
+use crate::state_layout::Slice;
 use crate::worker::LlamaEngine;
 
 fn spawn_engine() -> LlamaEngine {
@@ -70,4 +72,36 @@ async fn replayed_tokens_give_the_logits_of_the_uninterrupted_answer() {
             "the state counts as prefilled"
         );
     }
+}
+
+/// P92: a suspended answer on llama.cpp's backend has the blocks that its snapshot omits in the cache.
+#[test]
+fn imported_generated_state_gives_the_logits_of_the_uninterrupted_answer() {
+    let (_, _, mut session) = load_test_model(ModelSpec::create_rejected().write_file().path());
+    let tokens = Vec::from_iter(30..130);
+    let append_generated_tokens = |session: &mut LlamaSession, end: usize| {
+        for &token in &tokens[session.token_count()..end] {
+            session.append_generated_token(token).unwrap();
+        }
+    };
+    prefill_tokens(&mut session, &tokens[..21]);
+    append_generated_tokens(&mut session, 100);
+    let expected_logits = hash_logits(&mut session).unwrap();
+    session.truncate(99).unwrap();
+    let slices = Vec::from_iter((0..96).step_by(16).map(|start| Slice {
+        range: start..start + 16,
+        bytes: session.export_generated(start..start + 16).unwrap(),
+    }));
+    let snapshot = session.suspend(96).unwrap();
+
+    session.truncate(0).unwrap();
+    prefill_tokens(&mut session, &[77; 40]);
+    session.truncate(0).unwrap();
+    session.import(&tokens[..32], &slices[..2]).unwrap();
+    // The cache has lost a part.
+    append_generated_tokens(&mut session, 64);
+    session.import(&tokens[64..96], &slices[4..]).unwrap();
+    session.resume(snapshot).unwrap();
+    append_generated_tokens(&mut session, 100);
+    assert_eq!(hash_logits(&mut session).unwrap(), expected_logits);
 }
