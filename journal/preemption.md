@@ -79,3 +79,42 @@ the snapshot's provenance at resumption, so the prefill starts again without it.
 The node is unchanged. Tokens computed after an import depend on it, so resuming could give a wrong answer. Keeping the
 tokens before the first untrusted import would be safe, and was not built. The checker has no exemption for this case; one
 would need a trace event for the discarded snapshot, matched against an injected fault.
+
+## An interruption is never refused
+
+**Problem.** With the default model and 512 MB, snapshots hold 413 tokens and the memory tier about 1,200, of a context of 4,096. Each earlier fix had covered one kind of work,
+and independent tests found the others: [P620](bugs/P620-full-snapshot-blocks-preemption.md), [P92](bugs/P92-replay-delays-short-prompts.md) and [P622](bugs/P622-regeneration-uninterruptible.md).
+
+**Invariant.** An interruption needs no free memory, and discards no completed batch. `suspension.rs` treats a prefill, an answer, a restarted answer and an unfinished restoration alike:
+
+1. The snapshot has the last block, or as little as one slice.
+2. The earlier blocks stay decoded in the memory of the unused context, where kvmesh's backend shares them without a copy. They are dropped as the running prompt needs that memory, cached ones first.
+   So all state together stays within the context and the snapshots' memory, as [the budget](memory-budget.md) has it. Long drafts, whose logits used half of the unused context, get only what is left.
+3. Those blocks are also in the memory tier or, if the sequence is too long for that, were offered to flash while it was computed.
+   On llama.cpp's backend, a generated token is inverted in the keys, so that only the same answer finds state that no prefill reproduces. That replaced the replay's own bookkeeping.
+
+A resumed prefill begins with one slice, and doubles its steps. A run is protected only after runs without progress, and then until it has progressed and has worked for as long as it restored.
+The quantum of 1 % of the wait applies only to a prompt that has overtaken a short one. A long prefill yields unless it ends sooner than the short prompt's own prefill would.
+
+| Tried | Result |
+| --- | --- |
+| A quantum of at most 0.25 s | Under five clients that never pause, a prompt of 400 tokens took 3,569 s instead of under 600 |
+| The quantum only against prompts that were waiting when the run began | The same, because a client's next prompt arrives just after that |
+| Ending the protection at the first progress | A prefill that imports for 3 s after each of the commands, 1 s apart, did not finish within 60 of them |
+| Counting any longer restoration than the last as progress | The same test. Only computed tokens count now |
+| Leaving a suspended sequence's cells in llama.cpp's cache | Not built. Attention covers all cells up to the last used one, so the short prompt would pay for the long one's length |
+| Continuing an interrupted batch at its layer | Not built. It needs the batch's activations and the codec's state, several MB for each of six prompts |
+
+**What remains.**
+
+- An interruption discards up to one batch of the long prompt: 2.3 s with the default model on the reference box.
+- A short prompt waits for another one that has at most twice its tokens left, and for a long one that has fewer. That exceeds 0.5 s from about 20 tokens on.
+- If commands follow each other faster than the long prompt computes one slice, some wait for that slice: 0.3 s, and more near the context's end.
+- If both prompts exceed the context, the long one imports the difference at each resumption, and commands that follow each other faster wait for that. Otherwise it would never end.
+- A draft of up to 32 tokens is verified without an interruption.
+
+### What the stand-in charges
+
+With `prefill_batch_tokens` in its profile, it discards the running batch at an interruption, and a short batch takes what a generated token takes beyond a prefilled one: 43 ms for SmolLM2, and 61 ms for the default model.
+Steps of 32 tokens are then 11 and 8 % slower than full batches. P621's test measured 22 to 29 % with AVX2 and four threads, so that is a lower bound. The ideal cache and the limits are not charged for their last batch.
+The stand-in's context of 8,192 tokens leaves suspended prompts more room than a box with 512 MB has.

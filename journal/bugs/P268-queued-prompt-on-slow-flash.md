@@ -1,8 +1,10 @@
-# P268: A queued prompt misses its 0.5 s on slow flash
+# P268: A queued prompt missed its 0.5 s on slow flash
 
-**Open.** `kvmesh-lab fuzz --routing hwmp --seeds 90519..90520` delays a prompt by 0.53 s, with [P263](P263-second-read-waits-for-the-disk-again.md) and [P265](P265-renamed-blocks-are-read-twice.md) fixed.
+**Found by** the fuzzer: with `hwmp`, seed 90519 delayed a prompt by 0.53 s, on flash with 168 ms per operation.
 
-The prompt waited behind two others, and then spent 0.66 s in flash reads, of which its own explain 0.3 s.
-Probably the earlier prompts' saves were in flight: a prompt that arrives behind another defers the disk only when it begins to read. That was not confirmed, and no fix was tried.
+**Cause.** A prompt's save began at its end, and so before the first read of the next prompt, which waited for one operation. Only a suspended prefill deferred the disk at that moment.
 
-**Test.** `test_known_issue[P268]`.
+**Fix.** Every waiting prompt does. The exception is an answer whose blocks exceed the write queue, for whose save the next prompt waits 0.2 s anyway.
+
+**Test.** `queued_prompt_does_not_wait_for_the_save_of_its_predecessor`, which loses one operation's 0.4 s without the fix.
+Other changes had already moved the seed's delay to 0.4 s, so that test replaces its case.

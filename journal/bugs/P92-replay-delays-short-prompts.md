@@ -15,3 +15,17 @@ A fix needs more memory, which H21 lacks, or a smaller form of the state.
 memory tier in coded form, and are imported again, or else computed in batches. A model that the backend rejects still replays its tokens, because its generated state is not reproducible in a batch.
 
 **Test.** `commands_interrupt_an_unread_answer_that_exceeds_a_snapshot`. With the same engine profile and without the change, a command waits 3.4 s.
+
+## The remainder
+
+**Found by** an independent test, with `scheduling/long_answer_recomputed_after_interruption`. With the default model and 512 MB, the waits doubled up to 6 s, which are 90 s on a box. On llama.cpp's backend, the replay had remained.
+
+**Cause.** The snapshot and the memory tier held 1,600 tokens of 3,400, and an answer offered none of the others to flash. An interruption discarded their recomputation.
+
+**Fix.** [One rule](../preemption.md#an-interruption-is-never-refused) for prefills and answers on both backends. The argument above overlooked that a short prompt leaves most of the context's memory unused.
+
+**Cost and limit.** llama.cpp's backend reads the omitted blocks from the cache at each resumption, and writes a long answer's blocks to flash, where no later prompt uses them.
+Commands that follow each other faster than that import wait for it, or for a replay if the cache refuses the blocks.
+
+**Tests.** `long_prompt_and_its_answer_finish_between_frequent_commands` (64 s before), `generated_state_that_exceeds_a_snapshot_is_imported_instead_of_replayed` (17 s before) and
+`imported_generated_state_gives_the_logits_of_the_uninterrupted_answer`.

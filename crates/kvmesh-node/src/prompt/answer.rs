@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use derive_new::new;
 use kvmesh_core::attestation::Provenance;
+use kvmesh_core::key::BLOCK_TOKENS;
 use kvmesh_core::layout::Layout;
 use kvmesh_core::trace::{Event, LookupId};
-use kvmesh_engine::EngineError;
+use kvmesh_engine::{EngineError, GeneratedToken};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -16,10 +17,12 @@ use crate::cache::{BlockCache, WriteRequest};
 use crate::client_profiles::ProfilePreparer;
 use crate::environment::Environment;
 use crate::household::Household;
+use crate::prompt::last_blocks::LastBlocks;
 use crate::prompt::monitor::WaitCause;
-use crate::prompt::prefill::{Goal, Prefill, Prefiller, PromptGoal};
+use crate::prompt::prefill::{Goal, Prefill, Prefiller, PromptGoal, SimilarBlock};
 use crate::prompt::request::{CompletionEvent, FinishReason, TokenSources};
-use crate::scheduling::jobs::{BackgroundJob, PromptJob, Purpose};
+use crate::scheduling::jobs::{BackgroundJob, JobState, PromptJob, Purpose};
+use crate::scheduling::priority::Progress;
 use crate::scheduling::sequence::{EngineSequence, ReusablePrefix, SuspendedSequence};
 use crate::scheduling::work_queue::WorkQueue;
 use crate::trust::Trust;
@@ -55,6 +58,8 @@ pub struct PromptRunner {
     household: Arc<Household>,
     certifier: Arc<Certifier>,
     profile_preparer: Arc<ProfilePreparer>,
+    #[new(default)]
+    last_blocks: Mutex<LastBlocks>,
 }
 
 impl PromptRunner {
@@ -128,10 +133,21 @@ impl PromptRunner {
                 }
             }
         };
-        // A job that was interrupted before it had resumed keeps its earlier snapshot.
-        if preemptor.is_some() && job.state.suspended.is_none() {
-            let max_tokens = self.work.count_free_snapshot_tokens();
-            job.state.suspended = Some(sequence.suspend(&job.layout, max_tokens).await?);
+        if preemptor.is_some() {
+            let state = &mut job.state;
+            (state.interruptions).record_interruption(
+                sequence.tokens().len(),
+                sequence.has_computed,
+                started_at.elapsed(),
+            );
+            match &mut state.suspended {
+                // It was interrupted before it had resumed.
+                Some(suspended) => sequence.keep_omitted_state(suspended).await?,
+                None => {
+                    let max_tokens = self.work.count_free_snapshot_tokens();
+                    state.suspended = Some(sequence.suspend(max_tokens).await?);
+                }
+            }
         }
         Ok(preemptor)
     }
@@ -161,12 +177,15 @@ impl PromptRunner {
             self.record_restart(job, &untrusted.provenance, started_at);
         }
         if suspended.is_none() {
-            job.state.sources = TokenSources::default();
+            let state = &mut job.state;
+            (state.sources, state.interruptions) = Default::default();
+            (state.unchecked_tokens, state.unchecked_bytes) =
+                (state.generated_tokens, state.answer.len());
             // Refuses an invalid schema before the prefill.
             sequence.set_sampling(&job.sampling).await?;
         }
         let disk_deferral = job.disk_deferral.take();
-        let conversation = (suspended.as_ref()).and_then(|sequence| sequence.conversation.clone());
+        let conversation = (suspended.as_ref()).and_then(SuspendedSequence::get_conversation);
         let layout = conversation.as_deref().unwrap_or(&job.layout);
         let tokens = layout.tokens();
         let position = (sequence.get_reusable_prefix()).count_reusable_tokens(layout);
@@ -178,17 +197,16 @@ impl PromptRunner {
             lookup_id: job.lookup_id,
             sampling: &job.sampling,
             step: &step,
+            restoration_time: &job.state.interruptions.restoration_time,
             monitor: &job.monitor,
         });
         let mut prefill = Prefill {
             sources: job.state.sources,
             disk_deferral,
-            similar_block: (self.household.find_similar_block(&job.layout).into_iter())
-                .chain(self.profile_preparer.find_similar_block(&job.layout))
-                .max_by_key(|similar| similar.common_end),
+            similar_block: self.find_similar_block(&job.layout),
             ..Prefill::new(&self.prefiller, sequence, layout, goal, &interrupt)
         };
-        let snapshot_range = suspended.as_ref().map(SuspendedSequence::token_range);
+        let snapshot_range = (suspended.as_ref()).map(SuspendedSequence::find_decoded_range);
         if job.buffer.is_open() {
             let start = position.max(snapshot_range.as_ref().map_or(0, |range| range.end));
             let shared_range = start..job.layout.boundaries().count_shared_tokens();
@@ -203,8 +221,15 @@ impl PromptRunner {
                 let computed_tokens =
                     step_started_at.elapsed().as_secs_f64() * self.env.get_prefill_tokens_per_s();
                 let position = (range.start + computed_tokens as usize).min(range.end);
-                let progress =
-                    job.measure_progress(&self.cache, position, snapshot_range.clone(), started_at);
+                let progress = Progress {
+                    discarded_time: job.state.interruptions.get_discarded_time(range.start),
+                    ..job.measure_progress(
+                        &self.cache,
+                        position,
+                        snapshot_range.clone(),
+                        started_at,
+                    )
+                };
                 preemptor = self.work.find_preemptor(
                     ReusablePrefix {
                         tokens: &tokens[..position],
@@ -255,6 +280,20 @@ impl PromptRunner {
         Ok(None)
     }
 
+    fn find_similar_block(&self, layout: &Layout) -> Option<SimilarBlock> {
+        let cached_end =
+            (self.cache).find_cached_end(layout, layout.boundaries().count_shared_tokens());
+        let conversations =
+            (self.last_blocks.lock()).list_layouts(&self.env.key_space, layout, cached_end);
+        (self
+            .cache
+            .find_similar_block(layout, conversations.iter())
+            .into_iter())
+        .chain(self.household.find_similar_block(layout))
+        .chain(self.profile_preparer.find_similar_block(layout))
+        .max_by_key(|similar| similar.common_end)
+    }
+
     async fn generate_answer(
         &self,
         sequence: &mut EngineSequence,
@@ -262,19 +301,18 @@ impl PromptRunner {
         started_at: Instant,
     ) -> Result<Option<Interruption>, EngineError> {
         (job.monitor).record_provenance(sequence.get_provenance(usize::MAX));
-        if !sequence.is_generating() && !regenerate_sent_tokens(sequence, job).await? {
-            return match sequence.is_trusted() {
-                true => Err(EngineError::Internal(
-                    "the answer so far is wrong, because it used the state of a box that was just \
-                     revoked or caught; send the request again"
-                        .into(),
-                )),
-                false => Ok(Some(Interruption::UntrustedState)),
-            };
-        }
         let mut finish_reason = FinishReason::Length;
-        while job.state.generated_tokens < job.max_tokens && !job.cancellation.is_cancelled() {
-            if job.state.generated_tokens > 0 {
+        while job.state.generated_tokens - job.state.unchecked_tokens < job.max_tokens
+            && !job.cancellation.is_cancelled()
+        {
+            if sequence.is_generating() {
+                if sequence.tokens().len().is_multiple_of(BLOCK_TOKENS) {
+                    let (layout, end) = (
+                        sequence.create_layout(),
+                        sequence.tokens().len() + BLOCK_TOKENS,
+                    );
+                    sequence.save_oversized_prompt(&layout, end).await?;
+                }
                 let progress =
                     job.measure_progress(&self.cache, sequence.tokens().len(), None, started_at);
                 let preemptor =
@@ -284,12 +322,13 @@ impl PromptRunner {
                     return Ok(Some(Interruption::Preemption(preemptor)));
                 }
             }
-            if sequence.replay_token().await? {
-                continue;
-            }
             let generated = sequence.generate_token().await?;
             if !sequence.is_trusted() {
                 return Ok(Some(Interruption::UntrustedState));
+            }
+            if job.state.unchecked_tokens > 0 {
+                check_regenerated_token(&mut job.state, generated)?;
+                continue;
             }
             let Some(generated) = generated else {
                 finish_reason = FinishReason::Stop;
@@ -318,14 +357,16 @@ impl PromptRunner {
         }
         let conversation = Layout::new(
             &self.env.key_space,
-            sequence.tokens().to_vec(),
+            sequence.get_reusable_prefix().tokens.to_vec(),
             job.layout.boundaries(),
         );
         self.cache
             .lock_usage()
             .record_conversation_blocks(&conversation);
+        (self.last_blocks.lock()).record_conversation(&conversation, job.layout.tokens().len());
         let blocks = sequence.cache_blocks(&conversation).await?;
-        self.work.defer_disk_for_suspended_prefills();
+        self.work
+            .defer_disk_for_waiting_prompts(sequence.has_deferred_blocks());
         self.cache.request_write(WriteRequest {
             blocks,
             is_background: false,
@@ -424,22 +465,23 @@ impl PromptRunner {
     }
 }
 
-/// After a restart of `job`, generates the tokens that its client already has. Returns whether
-/// they are unchanged.
-async fn regenerate_sent_tokens(
-    sequence: &mut EngineSequence,
-    job: &PromptJob,
-) -> Result<bool, EngineError> {
-    let mut expected_text = &job.state.answer[..];
-    for _ in 0..job.state.generated_tokens {
-        if job.cancellation.is_cancelled() {
-            return Ok(true);
-        }
-        let generated = sequence.generate_token().await?;
-        match generated.and_then(|generated| expected_text.strip_prefix(&generated.text[..])) {
-            Some(remainder) => expected_text = remainder,
-            None => return Ok(false),
-        }
-    }
-    Ok(expected_text.is_empty())
+/// After a restart, fails unless `generated` is the next token that the client already has.
+fn check_regenerated_token(
+    state: &mut JobState,
+    generated: Option<GeneratedToken>,
+) -> Result<(), EngineError> {
+    let expected_text = &state.answer[state.answer.len() - state.unchecked_bytes..];
+    state.unchecked_tokens -= 1;
+    state.unchecked_bytes = generated
+        .and_then(|generated| expected_text.strip_prefix(&generated.text[..]))
+        .filter(|remainder| remainder.is_empty() || state.unchecked_tokens > 0)
+        .ok_or_else(|| {
+            EngineError::Internal(
+                "the answer so far is wrong, because it used the state of a box that was just \
+                 revoked or caught; send the request again"
+                    .into(),
+            )
+        })?
+        .len();
+    Ok(())
 }

@@ -3,6 +3,7 @@
 mod activity;
 pub mod answer;
 pub mod fetch;
+mod last_blocks;
 pub mod locator;
 pub mod model_selection;
 pub mod monitor;

@@ -70,6 +70,8 @@ pub struct PromptGoal<'a> {
     pub sampling: &'a Sampling,
     /// Receives the tokens that the engine is computing, and when it began.
     pub step: &'a Mutex<(Range<usize>, Instant)>,
+    /// Receives the time that it took to resume a suspended sequence.
+    pub restoration_time: &'a Mutex<Duration>,
     pub monitor: &'a PromptMonitor,
 }
 
@@ -109,6 +111,9 @@ pub struct Prefill<'a> {
     /// this struct.
     pub marked_layout: Option<Arc<Layout>>,
     pub similar_block: Option<SimilarBlock>,
+    /// Doubles with each step. It begins low for a resumed prompt, whose next interruption discards
+    /// the running batch, and during a fetch, whose rate is not known yet.
+    pub max_step_tokens: usize,
 }
 
 impl<'a> Prefill<'a> {
@@ -143,6 +148,7 @@ impl<'a> Prefill<'a> {
             read_timeout: BLOCK_READ_TIMEOUT,
             disk_deferral: None,
             similar_block: None,
+            max_step_tokens: BLOCK_TOKENS,
         }
     }
 
@@ -158,14 +164,18 @@ impl<'a> Prefill<'a> {
         buffer: &ReorderBuffer,
         suspended: &mut Option<SuspendedSequence>,
     ) -> Result<(), EngineError> {
-        match suspended.as_ref().map(SuspendedSequence::token_range) {
-            Some(range) => {
-                self.restore_omitted_prefix(range.start).await?;
-                let Some(snapshot) = suspended.take_if(|_| self.get_position() >= range.start)
-                else {
+        match suspended {
+            Some(sequence) => {
+                let started_at = Instant::now();
+                self.restore_omitted_prefix(sequence).await?;
+                let is_restored = self.get_position() >= sequence.token_range().start;
+                let Some(sequence) = suspended.take_if(|_| is_restored) else {
                     return Ok(());
                 };
-                self.sequence.resume(snapshot).await?;
+                self.sequence.resume(sequence).await?;
+                if let Some(goal) = self.goal.as_prompt() {
+                    *goal.restoration_time.lock() = started_at.elapsed();
+                }
             }
             None => self.restore_prefix().await?,
         }
@@ -173,24 +183,36 @@ impl<'a> Prefill<'a> {
             buffer.close();
         }
         buffer.start(self.get_position());
+        if buffer.is_open() {
+            let step_tokens = self.prefiller.env.model_info.prefill_step_tokens;
+            self.max_step_tokens = self.max_step_tokens.min(step_tokens);
+        }
         if self.prefiller.env.policy.fetch_mode == FetchMode::Sequential {
             buffer.wait_until_closed().await;
         }
         self.advance_to_end(buffer).await
     }
 
-    /// Restores at least the tokens before `end`, whose sources were counted in an earlier run.
-    async fn restore_omitted_prefix(&mut self, end: usize) -> Result<(), EngineError> {
+    /// Restores at least the tokens before the snapshot, whose sources were counted in an earlier run.
+    async fn restore_omitted_prefix(
+        &mut self,
+        suspended: &SuspendedSequence,
+    ) -> Result<(), EngineError> {
         let sources = self.sources;
-        self.restore_prefix_until(end).await?;
-        while self.get_position() < end && !self.interrupt.is_cancelled() {
-            let step_end = (self.get_position() + 1)
-                .next_multiple_of(BLOCK_TOKENS)
-                .min(end);
-            self.sequence
-                .prefill(&self.layout.tokens()[..step_end], self.interrupt)
-                .await?;
-            self.import_cached_blocks(end).await?;
+        self.max_step_tokens = SLICE_TOKENS;
+        self.sequence.start_restoration(suspended).await?;
+        self.truncate_to_import_limit().await?;
+        while self.get_position() < suspended.token_range().start && !self.interrupt.is_cancelled()
+        {
+            let end = suspended.find_decoded_start(self.get_position());
+            if !self.sequence.append_suspended_block(suspended).await?
+                && !self.import_cached_blocks(end).await?
+            {
+                let step_end = self.find_step_end(BLOCK_TOKENS).min(end);
+                self.sequence
+                    .prefill(&self.layout.tokens()[..step_end], self.interrupt)
+                    .await?;
+            }
         }
         self.sources = sources;
         Ok(())
@@ -198,16 +220,23 @@ impl<'a> Prefill<'a> {
 
     /// Keeps and imports the leading tokens that need no computing.
     pub async fn restore_prefix(&mut self) -> Result<(), EngineError> {
-        self.restore_prefix_until(usize::MAX).await
-    }
-
-    async fn restore_prefix_until(&mut self, end: usize) -> Result<(), EngineError> {
         self.sequence
             .keep_prefix(self.layout, self.goal.is_template())
             .await?;
         self.sources.local_tokens = self.truncate_to_import_limit().await?;
-        self.import_cached_blocks(end).await?;
+        self.import_cached_blocks(usize::MAX).await?;
         Ok(())
+    }
+
+    /// Returns the aligned end of a step of at most `step_tokens`, within one block.
+    fn find_step_end(&mut self, step_tokens: usize) -> usize {
+        let (position, step_tokens) = (self.get_position(), step_tokens.min(self.max_step_tokens));
+        self.max_step_tokens = BLOCK_TOKENS.min(2 * self.max_step_tokens);
+        let end = position + step_tokens;
+        let end = (end - end % step_tokens.min(SLICE_TOKENS))
+            .min((position + 1).next_multiple_of(BLOCK_TOKENS));
+        (end.checked_next_multiple_of(self.prefiller.env.key_space.alignment_tokens))
+            .unwrap_or(usize::MAX)
     }
 
     async fn advance_to_end(&mut self, buffer: &ReorderBuffer) -> Result<(), EngineError> {
@@ -231,7 +260,9 @@ impl<'a> Prefill<'a> {
             }
             is_computing = true;
             if self.goal.as_prompt().is_some() {
-                self.sequence.save_oversized_prompt(self.layout).await?;
+                (self.sequence)
+                    .save_oversized_prompt(self.layout, self.layout.tokens().len())
+                    .await?;
             }
             self.compute_step(buffer).await?;
         }
@@ -443,21 +474,23 @@ impl<'a> Prefill<'a> {
         Ok(self.truncate_to_import_limit().await? - position)
     }
 
-    /// Computes a short step while slices may arrive, and otherwise up to the next available state.
+    /// Computes up to the next available state. While slices may arrive, a step covers half of the
+    /// way to them, and at most a batch.
     async fn compute_step(&mut self, buffer: &ReorderBuffer) -> Result<(), EngineError> {
         let (tokens, position) = (self.layout.tokens(), self.get_position());
-        let alignment = self.prefiller.env.key_space.alignment_tokens;
-        let step_tokens = if buffer.is_open() {
-            self.prefiller.env.model_info.prefill_step_tokens
-        } else {
-            BLOCK_TOKENS
+        let env = &self.prefiller.env;
+        let limit = buffer.find_step_limit(position, env.get_prefill_tokens_per_s());
+        let step_tokens = match buffer.is_open() {
+            true => ((limit - position) / 2)
+                .min(env.model_info.prefill_batch_tokens)
+                .max(env.model_info.prefill_step_tokens),
+            false => BLOCK_TOKENS,
         };
-        let end = (position + 1)
-            .next_multiple_of(step_tokens)
-            .min(buffer.find_step_limit(position, self.prefiller.env.get_prefill_tokens_per_s()));
-        let end = end
-            .checked_next_multiple_of(alignment)
-            .filter(|end| *end < self.get_import_limit())
+        // A step that an interruption may have to wait for is not extended to the end.
+        let max_end = self.get_import_limit() + usize::from(self.max_step_tokens <= SLICE_TOKENS);
+        let end = (self.find_step_end(step_tokens).min(limit))
+            .checked_next_multiple_of(env.key_space.alignment_tokens)
+            .filter(|end| *end < max_end)
             .unwrap_or(tokens.len());
         let interrupt = self.interrupt.child_token();
         buffer.start_step(position..end, &interrupt);

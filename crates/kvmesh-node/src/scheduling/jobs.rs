@@ -18,7 +18,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::cache::BlockCache;
 use crate::prompt::monitor::PromptMonitor;
 use crate::prompt::request::{CompletionEvent, TokenSources};
-use crate::scheduling::priority::Progress;
+use crate::scheduling::priority::{InterruptionHistory, Progress};
 use crate::scheduling::sequence::{ReusablePrefix, SuspendedSequence};
 use crate::templates::Template;
 use crate::transfer::reorder_buffer::ReorderBuffer;
@@ -59,8 +59,13 @@ pub struct JobState {
     pub generated_tokens: usize,
     pub answer: Vec<u8>,
     pub run_time: Duration,
-    /// See [`Progress::discarded_time`].
-    pub discarded_time: Duration,
+    /// The end of `answer` that is still to be generated again after a restart.
+    pub unchecked_tokens: usize,
+    pub unchecked_bytes: usize,
+    /// See [`Progress`].
+    pub was_long_prefill: bool,
+    pub has_overtaken: bool,
+    pub interruptions: InterruptionHistory,
 }
 
 impl PromptJob {
@@ -76,7 +81,7 @@ impl PromptJob {
             .state
             .suspended
             .as_ref()
-            .map(SuspendedSequence::token_range);
+            .map(SuspendedSequence::find_decoded_range);
         self.measure_progress(cache, position, snapshot_range, Instant::now())
     }
 
@@ -106,19 +111,12 @@ impl PromptJob {
             },
             is_streamed: self.is_streamed,
             is_suspended: self.state.suspended.is_some(),
+            was_long_prefill: self.state.was_long_prefill,
+            has_overtaken: self.state.has_overtaken,
             generated_tokens: self.state.generated_tokens,
             wait: (started_at - self.submitted_at).saturating_sub(self.state.run_time),
             age: started_at - self.submitted_at,
-            discarded_time: self.state.discarded_time,
-        }
-    }
-
-    /// The position from which the job's next run does new work.
-    pub fn get_resume_position(&self) -> usize {
-        match (self.state.generated_tokens, &self.state.suspended) {
-            (0, None) => 0,
-            (0, Some(sequence)) => sequence.token_range().end,
-            (token_count, _) => self.layout.tokens().len() + token_count,
+            discarded_time: self.state.interruptions.get_discarded_time(position),
         }
     }
 

@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use kvmesh_core::block::SLICE_TOKENS;
 use kvmesh_core::key::BLOCK_TOKENS;
+use parking_lot::Mutex;
 
 /// A longer prefill interrupts nothing, because it would stall an answer that someone is reading.
 pub const MAX_PREEMPTING_TOKENS: usize = BLOCK_TOKENS;
-/// A prefill is interrupted only if it has this many times as much left to compute.
+/// A short prefill is interrupted only if it has this many times as much left to compute.
 const PREFILL_RATIO: usize = 2;
 /// An answer's length is unknown, and is estimated by its length so far. It yields to another
 /// answer once it has this many times that one's tokens, so two answers alternate only a few times.
@@ -21,8 +22,42 @@ pub const LONG_ANSWER_TOKENS: usize = 2 * MIN_ANSWER_TOKENS;
 const AGING_RATE: f64 = 0.1;
 /// The same, among long prefills. They would otherwise be overtaken for minutes.
 const LONG_AGING_RATE: f64 = 0.3;
-/// A prompt cannot be interrupted for this share of its total wait, so that it progresses under any load.
+/// A prompt that has overtaken a short one cannot be interrupted for this share of its total wait,
+/// so that it progresses under any load.
 const QUANTUM_SHARE: f64 = 0.01;
+
+/// Makes a prompt progress even if it is always interrupted during its first batch, or while it
+/// restores its state.
+#[derive(Default)]
+pub struct InterruptionHistory {
+    max_position: usize,
+    last_position: usize,
+    /// Of the runs since `max_position` was reached, except those that computed beyond the previous one.
+    discarded_time: Duration,
+    /// How long the current run took to restore the snapshot.
+    pub restoration_time: Mutex<Duration>,
+}
+
+impl InterruptionHistory {
+    /// Records a run that lasted for `run_time`, and ended with `position` tokens in the engine.
+    pub fn record_interruption(&mut self, position: usize, has_computed: bool, run_time: Duration) {
+        if position > self.max_position {
+            (self.max_position, self.discarded_time) = (position, Duration::ZERO);
+        } else if position <= self.last_position || !has_computed {
+            self.discarded_time += run_time;
+        }
+        self.last_position = position;
+    }
+
+    /// [`Progress::discarded_time`] of a run that has reached `position`. Once it has progressed, it
+    /// only gets as much time for new work as its restoration took.
+    pub fn get_discarded_time(&self, position: usize) -> Duration {
+        match position > self.max_position {
+            true => self.discarded_time.min(2 * *self.restoration_time.lock()),
+            false => self.discarded_time,
+        }
+    }
+}
 
 /// Whether a prompt's answer waits for the mesh, which can take a minute.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -44,6 +79,10 @@ pub struct Progress {
     /// if the box had no time to prepare it. It yields only to a new prompt.
     pub unprepared_tokens: usize,
     pub is_suspended: bool,
+    /// Whether it was a long prefill when it arrived.
+    pub was_long_prefill: bool,
+    /// Whether a new short prompt was waiting when this one last got the engine.
+    pub has_overtaken: bool,
     pub is_streamed: bool,
     pub generated_tokens: usize,
     /// The total time in the queue.
@@ -51,7 +90,7 @@ pub struct Progress {
     /// The time since the prompt arrived.
     pub age: Duration,
     /// The time of the runs since its last progress. An interruption discards a batch or an import,
-    /// so the next run lasts at least this long, until one suffices.
+    /// so the next run lasts this long unless it progresses sooner.
     pub discarded_time: Duration,
 }
 
@@ -82,9 +121,14 @@ impl Progress {
     }
 
     /// `run_time` is the time since `running` last got the engine.
-    pub fn may_preempt(&self, running: &Self, run_time: Duration) -> bool {
-        let has_had_quantum =
-            run_time >= (running.wait.mul_f64(QUANTUM_SHARE)).max(running.discarded_time);
+    pub fn may_preempt(
+        &self,
+        running: &Self,
+        run_time: Duration,
+        prefill_tokens_per_s: f64,
+    ) -> bool {
+        let has_had_quantum = run_time >= running.discarded_time
+            && (!running.has_overtaken || run_time >= running.wait.mul_f64(QUANTUM_SHARE));
         if self.is_withheld() != running.is_withheld() {
             return running.is_withheld();
         }
@@ -108,6 +152,12 @@ impl Progress {
                 if self.is_suspended {
                     // It must not interrupt the prompt that interrupted it.
                     running.missing_tokens > own_tokens.max(MAX_PREEMPTING_TOKENS)
+                } else if running.was_long_prefill {
+                    // It waits at most as long as its own prefill takes.
+                    let waited_tokens =
+                        self.wait.min(run_time).as_secs_f64() * prefill_tokens_per_s;
+                    running.missing_tokens + running.unprepared_tokens + waited_tokens as usize
+                        > self.missing_tokens
                 } else {
                     running.missing_tokens + running.unprepared_tokens > own_tokens
                 }
@@ -147,7 +197,7 @@ pub fn select_next(
         .copied();
     prompts.retain(|(_, progress)| progress.is_long_prefill());
     let (index, progress) = find_first(&prompts, LONG_AGING_RATE)?;
-    // Several unread answers would fill the snapshot memory, and then could not be interrupted.
+    // Several unread answers would displace each other's state.
     // Only older ones go first, because newer ones could follow each other without end.
     Some(
         unread

@@ -57,17 +57,12 @@ impl Scheduler {
             let has_failed = match work {
                 Work::Prompt(mut job) => {
                     let _deferral = self.env.store.defer_verification();
-                    let (position, started_at) = (job.get_resume_position(), Instant::now());
                     let outcome = self
                         .prompt_runner
                         .answer_prompt(&mut sequence, &mut job)
                         .await;
                     if let Outcome::Preempted(lookup_id) = outcome {
                         preemptor = Some(lookup_id);
-                        job.state.discarded_time = match job.get_resume_position() > position {
-                            true => Duration::ZERO,
-                            false => job.state.discarded_time + started_at.elapsed(),
-                        };
                         self.work.return_prompt(*job);
                         // They are offered again when the answer ends.
                         sequence.discard_deferred_blocks();

@@ -1,6 +1,7 @@
 //! The engine's sequence, with the tokens that it holds and where their state came from.
 
-use std::ops::Range;
+mod suspension;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,15 +11,13 @@ use kvmesh_core::block::{
     SLICE_TOKENS, VerifiedBlock, VerifiedSlice, count_slices, get_slice_range,
 };
 use kvmesh_core::key::{BLOCK_TOKENS, BlockId};
-use kvmesh_core::layout::{Boundaries, KeySpace, Layout, count_common_tokens};
-use kvmesh_engine::{
-    Engine, EngineError, GeneratedToken, ModelInfo, Sampling, Snapshot, StateReuse,
-};
+use kvmesh_core::layout::{Boundaries, Layout, count_common_tokens};
+use kvmesh_engine::{Engine, EngineError, GeneratedToken, ModelInfo, Sampling, StateReuse};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::cache::decoded::{DecodedBlock, DecodedTier, UNUSED_TOKENS_PER_DECODED_TOKEN};
-use crate::cache::memory::Retention;
+pub use self::suspension::{SuspendedSequence, count_min_snapshot_tokens};
+use crate::cache::decoded::{DecodedBlock, DecodedTier};
 use crate::cache::{BlockCache, WriteRequest};
 use crate::environment::Environment;
 use crate::trust::Trust;
@@ -35,15 +34,20 @@ pub struct EngineSequence {
     cache: Arc<BlockCache>,
 
     engine: Box<dyn Engine>,
-    /// The tokens whose state equals that of a prefill. The engine may hold more.
     tokens: Vec<Token>,
+    /// From this position on, `tokens` are those of an answer whose state no prefill reproduces. They
+    /// are inverted bit by bit, so that no prompt derives the keys of their blocks.
+    inverted_start: usize,
     /// Of the job that computed `tokens`.
     boundaries: Boundaries,
     /// Whether a background job, whose text another box may have chosen, computed `tokens`.
     is_background: bool,
     /// The start of each import that rests on other boxes. All later state does so too.
     imports: Vec<(usize, Provenance)>,
-    answer: AnswerTokens,
+    /// The answer's last token, which is sampled but not yet appended.
+    pending_token: Option<Token>,
+    /// Whether the current job has computed a token in this run.
+    pub has_computed: bool,
     /// Of the current job. They name the producers of the blocks that it caches.
     pub fetched_headers: Vec<Arc<AcceptedHeader>>,
     /// Blocks that are not exported yet, because a copy of a whole context would double its memory.
@@ -51,16 +55,6 @@ pub struct EngineSequence {
     /// Whether `deferred_blocks` are a copy, which waits for the next group.
     stages_deferred_blocks: bool,
     decoded_tier: DecodedTier,
-}
-
-/// What the engine has generated since its last prefill.
-#[derive(Default)]
-struct AnswerTokens {
-    start_position: usize,
-    /// The last one is sampled, but not yet appended by the engine.
-    tokens: Vec<Token>,
-    /// A snapshot had no room for all of them, so the engine must get the others again.
-    needs_replay: bool,
 }
 
 /// The tokens that the engine holds for the next prompt.
@@ -88,31 +82,6 @@ impl ReusablePrefix<'_> {
     }
 }
 
-/// A prompt's sequence, except for a prefix that can be read from flash or computed again.
-pub struct SuspendedSequence {
-    snapshot: Snapshot,
-    tokens: Vec<Token>,
-    answer: AnswerTokens,
-    /// Of the prompt and its answer, if the omitted prefix may include tokens of the answer.
-    pub conversation: Option<Arc<Layout>>,
-    /// Of the whole sequence, because the snapshot's state was computed from the prefix.
-    pub provenance: Provenance,
-    fetched_headers: Vec<Arc<AcceptedHeader>>,
-    /// Of the blocks of a prefill that precede the snapshot.
-    _retention: Option<Retention>,
-}
-
-impl SuspendedSequence {
-    pub fn token_range(&self) -> Range<usize> {
-        self.snapshot.token_range()
-    }
-}
-
-/// A snapshot starts at a multiple of this, so it may need this many of the prompt's tokens.
-pub fn count_min_snapshot_tokens(key_space: &KeySpace) -> usize {
-    key_space.alignment_tokens.clamp(SLICE_TOKENS, BLOCK_TOKENS)
-}
-
 impl EngineSequence {
     pub fn new(
         env: Arc<Environment>,
@@ -126,10 +95,12 @@ impl EngineSequence {
             cache,
             engine,
             tokens: Vec::new(),
+            inverted_start: usize::MAX,
             boundaries: Boundaries::default(),
             is_background: false,
             imports: Vec::new(),
-            answer: AnswerTokens::default(),
+            pending_token: None,
+            has_computed: false,
             fetched_headers: Vec::new(),
             deferred_blocks: Vec::new(),
             stages_deferred_blocks: false,
@@ -149,7 +120,7 @@ impl EngineSequence {
         let limit = if self.is_background {
             self.boundaries.count_shared_tokens()
         } else {
-            usize::MAX
+            self.inverted_start
         };
         ReusablePrefix {
             tokens: &self.tokens[..limit.min(self.tokens.len())],
@@ -157,120 +128,16 @@ impl EngineSequence {
         }
     }
 
+    /// Of all tokens that the engine holds.
+    pub fn create_layout(&self) -> Layout {
+        Layout::new(&self.env.key_space, self.tokens.clone(), self.boundaries)
+    }
+
     /// Whether the engine has the only copy of a block or more of a prompt.
     pub fn has_uncached_state(&self) -> bool {
-        let layout = Layout::new(&self.env.key_space, self.tokens.clone(), self.boundaries);
-        let end = self.env.key_space.align_down(self.tokens.len());
-        !self.is_background && self.cache.count_missing_tokens(&layout, 0..end) >= BLOCK_TOKENS
-    }
-
-    /// Suspends the prompt with `layout`. Beyond `max_tokens`, the snapshot omits the leading
-    /// tokens. If an answer's state is not reusable, it omits that answer's last tokens, never its first.
-    pub async fn suspend(
-        &mut self,
-        layout: &Layout,
-        max_tokens: usize,
-    ) -> Result<SuspendedSequence, EngineError> {
-        let unit = count_min_snapshot_tokens(&self.env.key_space);
-        let mut answer = std::mem::take(&mut self.answer);
-        let max_end = answer.start_position + max_tokens.saturating_sub(unit);
-        let is_oversized = !answer.tokens.is_empty() && self.engine.token_count() > max_end;
-        let conversation = (is_oversized && self.env.model_info.state_reuse.includes_answers())
-            .then(|| Layout::new(&self.env.key_space, self.tokens.clone(), self.boundaries));
-        let layout = conversation.as_ref().unwrap_or(layout);
-        if is_oversized && conversation.is_none() {
-            self.truncate(max_end).await?;
-            answer.needs_replay = true;
-        }
-        let min_start = self
-            .engine
-            .token_count()
-            .saturating_sub(max_tokens)
-            .next_multiple_of(unit);
-        // The memory tier keeps what the snapshot must omit, which would else be computed again.
-        let mut retention = None;
-        if min_start > 0 {
-            let mut ids = layout.list_blocks();
-            ids.retain(|id| id.token_range().start < min_start);
-            // Staged copies and conversations would otherwise displace them (P280).
-            if answer.tokens.is_empty() {
-                retention = Some(self.cache.lock_memory_tier().retain_blocks(&ids));
-            }
-            let blocks = self.cache_selected_blocks(ids).await?;
-            // Further suspended prefills need the other half.
-            let max_bytes = self.cache.lock_memory_tier().capacity_bytes() / 2;
-            if answer.tokens.is_empty() && self.cache.count_payload_bytes(&blocks) > max_bytes {
-                let ids = blocks.iter().map(|block| *block.id()).collect();
-                self.cache.lock_usage().anticipate_first_use(layout, ids);
-                self.cache.request_write(WriteRequest {
-                    blocks,
-                    is_background: false,
-                    template_use: None,
-                });
-            }
-        }
-        // Flash can lose its blocks, so a client that still waits relies on them only as far as
-        // needed to leave half of `max_tokens` for further snapshots.
-        let max_omitted_tokens = match answer.tokens.last() {
-            Some(_) => usize::MAX,
-            None => self.tokens.len().saturating_sub(max_tokens / 2),
-        };
-        let start = self
-            .cache
-            .count_stored_tokens(layout)
-            .min(max_omitted_tokens)
-            .max(min_start)
-            .min(self.tokens.len())
-            .min(layout.tokens().len() - 1);
-        let start = start - start % unit;
-        let snapshot_tokens = self.engine.token_count() - start;
-        let tier_tokens = &mut self.decoded_tier.snapshot_tokens;
-        *tier_tokens = max_tokens.saturating_sub(snapshot_tokens).min(*tier_tokens);
-        self.reserve_context(self.engine.token_count());
-        Ok(SuspendedSequence {
-            snapshot: self.engine.suspend(start).await?,
-            provenance: self.get_provenance(usize::MAX),
-            fetched_headers: self.fetched_headers.clone(),
-            tokens: self.tokens.clone(),
-            answer,
-            conversation: conversation.map(Arc::new),
-            _retention: retention,
-        })
-    }
-
-    /// Offers the computed blocks of the prompt with `layout` to flash if a snapshot and the memory
-    /// tier cannot hold it. Each suspension would otherwise discard them.
-    pub async fn save_oversized_prompt(&mut self, layout: &Layout) -> Result<(), EngineError> {
-        let model_info = &self.env.model_info;
-        let tier_tokens = self.cache.lock_memory_tier().capacity_bytes()
-            / (BLOCK_TOKENS * model_info.state_bytes_per_token).max(1)
-            * BLOCK_TOKENS;
-        let can_suspend = self.env.policy.preempts && model_info.max_snapshot_tokens > 0;
-        if !can_suspend || layout.tokens().len() <= model_info.max_snapshot_tokens + tier_tokens {
-            return Ok(());
-        }
-        let mut ids = layout.list_blocks();
-        ids.retain(|id| id.token_range().end <= self.tokens.len());
-        self.cache
-            .lock_usage()
-            .anticipate_first_use(layout, ids.clone());
-        self.deferred_blocks = ids;
-        self.write_deferred_blocks().await
-    }
-
-    /// Requires at least the tokens before the snapshot of `suspended`.
-    pub async fn resume(&mut self, suspended: SuspendedSequence) -> Result<(), EngineError> {
-        let start = suspended.token_range().start;
-        assert!(
-            self.tokens[..start] == suspended.tokens[..start],
-            "the tokens before position {start} differ"
-        );
-        self.start_import(start, &suspended.provenance).await?;
-        self.reserve_context(suspended.token_range().end);
-        self.engine.resume(suspended.snapshot).await?;
-        (self.tokens, self.answer) = (suspended.tokens, suspended.answer);
-        self.fetched_headers = suspended.fetched_headers;
-        Ok(())
+        let end = (self.env.key_space).align_down(self.get_reusable_prefix().tokens.len());
+        !self.is_background
+            && (self.cache).count_missing_tokens(&self.create_layout(), 0..end) >= BLOCK_TOKENS
     }
 
     /// What the state before position `end` rests on.
@@ -289,7 +156,7 @@ impl EngineSequence {
 
     /// Whether the engine has generated a token since its last prefill.
     pub fn is_generating(&self) -> bool {
-        !self.answer.tokens.is_empty()
+        self.pending_token.is_some()
     }
 
     /// Keeps the state that is a prefix of `layout`, and still trusted. A background job keeps only
@@ -311,6 +178,7 @@ impl EngineSequence {
             token_count = token_count.min(layout.boundaries().count_shared_tokens());
         }
         (self.boundaries, self.is_background) = (layout.boundaries(), is_background);
+        (self.inverted_start, self.has_computed) = (usize::MAX, false);
         self.fetched_headers.clear();
         // All chats begin with the same tokens, which would pass their signers on to every block.
         if let Some((start, _)) = self.imports.first()
@@ -336,7 +204,7 @@ impl EngineSequence {
     pub async fn truncate(&mut self, token_count: usize) -> Result<(), EngineError> {
         self.imports.retain(|(start, _)| *start < token_count);
         self.tokens.truncate(token_count);
-        self.answer = AnswerTokens::default();
+        self.pending_token = None;
         self.discard_deferred_blocks();
         self.engine.truncate(token_count).await?;
         self.tokens.truncate(self.engine.token_count());
@@ -357,7 +225,12 @@ impl EngineSequence {
         let range = first.token_range().start..last.token_range().end;
         self.start_import(range.start, provenance).await?;
         self.reserve_context(range.end);
-        self.engine.import(&tokens[range.clone()], slices).await?;
+        let get_token = |position: usize| match position < self.inverted_start {
+            true => tokens[position],
+            false => !tokens[position],
+        };
+        let engine_tokens = Vec::from_iter(range.clone().map(get_token));
+        self.engine.import(&engine_tokens, slices).await?;
         self.tokens.extend(&tokens[range]);
         Ok(())
     }
@@ -374,7 +247,8 @@ impl EngineSequence {
     /// Drops the decoded blocks whose memory a sequence of `token_count` tokens needs.
     fn reserve_context(&mut self, token_count: usize) {
         let unused_tokens = self.count_shareable_tokens().saturating_sub(token_count);
-        (self.decoded_tier).shrink(unused_tokens / UNUSED_TOKENS_PER_DECODED_TOKEN);
+        let copied_tokens = self.decoded_tier.shrink(unused_tokens);
+        self.engine.set_copied_tokens(copied_tokens);
     }
 
     /// Drops the decoded blocks that are not among `ranked_ids`, and copies those that the engine holds.
@@ -399,22 +273,27 @@ impl EngineSequence {
         if ids.is_empty() {
             return Ok(());
         }
-        let layout = Layout::new(&self.env.key_space, self.tokens.clone(), self.boundaries);
+        let layout = self.create_layout();
         ids.retain(|id| layout.derive_block(id.token_range().end) == *id);
         for id in ids {
-            self.decoded_tier.push(DecodedBlock {
-                key: id.key,
-                provenance: self.get_provenance(id.token_range().end),
-                copy: self.engine.copy_state(id.token_range()).await?,
-                is_shared: self.count_shareable_tokens() > 0,
-            });
+            let block = self.copy_block(&id).await?;
+            self.decoded_tier.push(block);
         }
         self.decoded_tier.retain_ranked(get_rank);
         Ok(())
     }
 
+    async fn copy_block(&mut self, id: &BlockId) -> Result<DecodedBlock, EngineError> {
+        Ok(DecodedBlock {
+            key: id.key,
+            provenance: self.get_provenance(id.token_range().end),
+            copy: self.engine.copy_state(id.token_range()).await?,
+            is_shared: self.count_shareable_tokens() > 0,
+        })
+    }
+
     pub fn clear_decoded_tier(&mut self) {
-        self.decoded_tier = DecodedTier::default();
+        self.decoded_tier.clear();
     }
 
     /// Appends the decoded copy of the block `id` of `tokens`, which contains the current position.
@@ -428,14 +307,23 @@ impl EngineSequence {
         let Some(block) = block.filter(|block| self.trust.is_trusted(&block.provenance)) else {
             return Ok(false);
         };
-        let range = id.token_range();
-        self.start_import(range.start, &block.provenance).await?;
-        self.engine.append_copy(block.copy).await?;
-        self.tokens.extend(&tokens[range]);
+        self.append_block(tokens, block).await?;
         if self.count_shareable_tokens() > 0 {
             self.decoded_tier.mark_shared(&id.key);
         }
         Ok(true)
+    }
+
+    async fn append_block(
+        &mut self,
+        tokens: &[Token],
+        block: DecodedBlock,
+    ) -> Result<(), EngineError> {
+        let range = block.copy.token_range();
+        self.start_import(range.start, &block.provenance).await?;
+        self.engine.append_copy(block.copy).await?;
+        self.tokens.extend(&tokens[range]);
+        Ok(())
     }
 
     /// Discards the state from `start` on, which is to be replaced by state with `provenance`.
@@ -458,8 +346,29 @@ impl EngineSequence {
         tokens: &[Token],
         interrupt: &CancellationToken,
     ) -> Result<(), EngineError> {
-        let (start, started_at) = (self.tokens.len(), Instant::now());
+        let start = self.tokens.len();
         self.reserve_context(tokens.len());
+        if self.tokens.len() < self.inverted_start {
+            let end = tokens.len().min(self.inverted_start);
+            self.prefill_in_batches(&tokens[..end], interrupt).await?;
+        }
+        while (self.inverted_start..tokens.len()).contains(&self.tokens.len())
+            && !interrupt.is_cancelled()
+        {
+            let inverted_token = tokens[self.tokens.len()];
+            self.engine.replay_token(!inverted_token).await?;
+            self.tokens.push(inverted_token);
+        }
+        self.has_computed |= self.tokens.len() > start;
+        Ok(())
+    }
+
+    async fn prefill_in_batches(
+        &mut self,
+        tokens: &[Token],
+        interrupt: &CancellationToken,
+    ) -> Result<(), EngineError> {
+        let (start, started_at) = (self.tokens.len(), Instant::now());
         self.engine.prefill(&tokens[start..], interrupt).await?;
         self.tokens
             .extend(&tokens[start..self.engine.token_count()]);
@@ -483,48 +392,34 @@ impl EngineSequence {
 
     pub async fn generate_token(&mut self) -> Result<Option<GeneratedToken>, EngineError> {
         self.write_deferred_blocks().await?;
-        let pending_token = self.answer.tokens.last().copied();
-        match pending_token {
-            None => self.answer.start_position = self.engine.token_count(),
-            Some(token) if self.answer.needs_replay => {
-                while self.replay_token().await? {}
-                self.engine.replay_token(token).await?;
-                self.answer.needs_replay = false;
-            }
-            Some(_) => {}
-        }
-        self.reserve_context(self.engine.token_count() + 1);
+        self.reserve_context(self.tokens.len() + 1);
         let generated = self.engine.generate_token().await?;
-        match &generated {
-            Some(generated) => self.answer.tokens.push(generated.token),
-            None => self.answer.tokens.clear(),
+        if let Some(token) = self.pending_token
+            && self.engine.token_count() > self.tokens.len()
+        {
+            if self.env.model_info.state_reuse.includes_answers() {
+                self.tokens.push(token);
+            } else {
+                self.inverted_start = self.inverted_start.min(self.tokens.len());
+                self.tokens.push(!token);
+            }
         }
-        if self.env.model_info.state_reuse.includes_answers() {
-            let appended_token =
-                pending_token.filter(|_| self.engine.token_count() > self.tokens.len());
-            self.tokens.extend(appended_token);
-        }
+        self.pending_token = generated.as_ref().map(|generated| generated.token);
         Ok(generated)
-    }
-
-    /// Appends the next token that the answer's snapshot omitted. Returns whether there was one.
-    pub async fn replay_token(&mut self) -> Result<bool, EngineError> {
-        let index = self.engine.token_count() - self.answer.start_position;
-        let Some(&[token, _, ..]) = self.answer.tokens.get(index..) else {
-            return Ok(false);
-        };
-        self.engine.replay_token(token).await?;
-        Ok(true)
     }
 
     pub async fn export_block(&mut self, id: BlockId) -> Result<VerifiedBlock, EngineError> {
         let ranges = (0..count_slices(&id))
             .map(|index| get_slice_range(&id, index))
             .collect();
+        let slices = match id.token_range().end > self.inverted_start {
+            true => self.engine.export_generated(ranges).await?,
+            false => self.engine.export(ranges).await?,
+        };
         let block = VerifiedBlock::sign(
             self.env.key_space.fingerprint,
             id,
-            self.engine.export(ranges).await?,
+            slices,
             &self.env.key_pair,
         )
         .with_provenance(self.get_provenance(id.token_range().end));

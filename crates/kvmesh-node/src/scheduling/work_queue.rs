@@ -102,11 +102,12 @@ impl WorkQueue {
         self.state.lock().prompts.iter().any(is_suspended_prefill)
     }
 
-    /// Call this before a finished prompt's save, which would else precede the reads of the prefill
-    /// that it had interrupted.
-    pub fn defer_disk_for_suspended_prefills(&self) {
+    /// Call this before a finished prompt's save, which would else precede the next prompt's reads.
+    /// With `has_deferred_blocks`, only a suspended prefill does not wait for that save anyway.
+    pub fn defer_disk_for_waiting_prompts(&self, has_deferred_blocks: bool) {
         let mut state = self.state.lock();
-        for job in (state.prompts.iter_mut()).filter(|job| is_suspended_prefill(job)) {
+        let jobs = state.prompts.iter_mut();
+        for job in jobs.filter(|job| !has_deferred_blocks || is_suspended_prefill(job)) {
             job.disk_deferral = Some(self.env.platform.disk.defer_queued_operations());
         }
     }
@@ -138,7 +139,7 @@ impl WorkQueue {
     }
 
     /// A short prompt overtakes the long ones, so only other short ones can leave it no room.
-    pub fn push_prompt(&self, job: PromptJob) -> Result<(), SubmitError> {
+    pub fn push_prompt(&self, mut job: PromptJob) -> Result<(), SubmitError> {
         let mut state = self.state.lock();
         state.prompts.retain(|job| !job.cancellation.is_cancelled());
         let is_long = self.is_long_prefill(&job);
@@ -149,6 +150,7 @@ impl WorkQueue {
                 queue_capacity: self.prompt_capacity,
             });
         }
+        job.state.was_long_prefill = is_long;
         state.prompts.push_back(job);
         state
             .running_job
@@ -217,21 +219,19 @@ impl WorkQueue {
         running: Progress,
         started_at: Instant,
     ) -> Option<LookupId> {
-        // An answer replays what its snapshot omits, but a prefill would lose all its work.
-        let snapshot_tokens = match running.generated_tokens {
-            0 => self.count_free_snapshot_tokens(),
-            _ => self.env.model_info.max_snapshot_tokens,
-        };
         let state = self.state.lock();
         let suspended_jobs = (state.prompts.iter()).filter(|job| job.state.suspended.is_some());
         if !self.env.policy.preempts
-            || snapshot_tokens < count_min_snapshot_tokens(&self.env.key_space)
+            || self.env.model_info.max_snapshot_tokens
+                < count_min_snapshot_tokens(&self.env.key_space)
             || suspended_jobs.count() >= MAX_SUSPENDED_PROMPT_COUNT
         {
             return None;
         }
+        let prefill_rate = self.env.get_prefill_tokens_per_s();
         let is_eligible = |job: &PromptJob, progress: &Progress| {
-            !job.cancellation.is_cancelled() && progress.may_preempt(&running, started_at.elapsed())
+            !job.cancellation.is_cancelled()
+                && progress.may_preempt(&running, started_at.elapsed(), prefill_rate)
         };
         let index = self.select_prompt(&state, engine_prefix, is_eligible)?;
         Some(state.prompts[index].lookup_id)
@@ -284,7 +284,9 @@ impl WorkQueue {
             }
             index => index,
         };
-        if let Some(job) = state.prompts.remove(index.unwrap_or(0)) {
+        if let Some(mut job) = state.prompts.remove(index.unwrap_or(0)) {
+            job.state.has_overtaken = (state.prompts.iter())
+                .any(|other| other.state.suspended.is_none() && !other.state.was_long_prefill);
             state.release_disk();
             return Work::Prompt(Box::new(job));
         }

@@ -12,6 +12,7 @@ mod fetching;
 mod file_errors;
 mod harness;
 mod household;
+mod interruptions;
 mod large_cache;
 mod link_limit;
 mod preemption;
