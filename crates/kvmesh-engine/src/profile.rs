@@ -41,7 +41,7 @@ pub struct EngineProfile {
     pub flash_read_bytes_per_s: Option<f64>,
     /// Whether the next turn of a conversation can reuse the state of the last answer.
     pub reuses_generated_state: bool,
-    /// Whether such an engine's reusable state ends only at the end of a slice.
+    /// Whether reusable state ends only at the end of a slice.
     #[serde(default)]
     pub reuses_whole_slices: bool,
 }

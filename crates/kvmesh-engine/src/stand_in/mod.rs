@@ -121,7 +121,12 @@ pub fn load_model(config: StandInConfig) -> Model {
         StateReuse::AnyPosition
     } else {
         let reason = "the engine profile excludes the state of generated tokens".into();
-        StateReuse::Aligned { tokens: 1, reason }
+        let tokens = if profile.reuses_whole_slices {
+            SLICE_TOKENS
+        } else {
+            1
+        };
+        StateReuse::Aligned { tokens, reason }
     };
     let tokenizer = WordTokenizer {
         version: config.tokenizer_version,

@@ -187,6 +187,7 @@ impl Submitter {
             max_tokens: request.max_tokens.unwrap_or(usize::MAX).min(free_tokens),
             is_streamed: request.is_streamed,
             submitted_at,
+            saved_share: 1.0 - model_info.import_s_per_token * self.env.get_prefill_tokens_per_s(),
             events,
             monitor: monitor.clone(),
             cancellation: cancellation.clone(),

@@ -40,6 +40,8 @@ pub struct PromptJob {
     pub max_tokens: usize,
     pub is_streamed: bool,
     pub submitted_at: Instant,
+    /// The share of a token's compute time that importing it saves.
+    pub saved_share: f64,
     pub events: mpsc::UnboundedSender<CompletionEvent>,
     pub monitor: Arc<PromptMonitor>,
     pub cancellation: CancellationToken,
@@ -102,9 +104,16 @@ impl PromptJob {
                 )
         };
         let missing_tokens = count_missing_tokens(position.max(self.continued_tokens));
+        // While slices still arrive, the link does the work, and the engine is left to others.
+        let buffered_tokens = self.buffer.count_buffered_tokens();
+        let private_tokens =
+            self.layout.tokens().len() - self.layout.boundaries().count_shared_tokens();
+        let is_fetched =
+            buffered_tokens + private_tokens >= missing_tokens || !self.buffer.is_receiving();
+        let saved_tokens = (usize::from(is_fetched) * buffered_tokens) as f64 * self.saved_share;
         Progress {
             withholding: self.monitor.get_withholding(),
-            missing_tokens,
+            missing_tokens: missing_tokens.saturating_sub(saved_tokens as usize),
             unprepared_tokens: match position < self.continued_tokens {
                 true => count_missing_tokens(position).saturating_sub(missing_tokens),
                 false => 0,

@@ -25,6 +25,9 @@ const LONG_AGING_RATE: f64 = 0.3;
 /// A prompt that has overtaken a short one cannot be interrupted for this share of its total wait,
 /// so that it progresses under any load.
 const QUANTUM_SHARE: f64 = 0.01;
+/// Before a suspended prompt may interrupt. Each suspension changes what the memory tier has, so two
+/// prompts could otherwise look shorter than each other in turn, and neither would run.
+const MIN_RUN_TIME: Duration = Duration::from_millis(100);
 
 /// Makes a prompt progress even if it is always interrupted during its first batch, or while it
 /// restores its state.
@@ -73,7 +76,7 @@ pub enum Withholding {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
     pub withholding: Withholding,
-    /// Prompt tokens that are neither in the engine nor cached, except for `unprepared_tokens`.
+    /// Prompt tokens that are neither in the engine, cached nor fetched, except for `unprepared_tokens`.
     pub missing_tokens: usize,
     /// Of the conversation's last answer. Someone waits for a next turn, so it counts as short even
     /// if the box had no time to prepare it. It yields only to a new prompt.
@@ -128,6 +131,7 @@ impl Progress {
         prefill_tokens_per_s: f64,
     ) -> bool {
         let has_had_quantum = run_time >= running.discarded_time
+            && (!self.is_suspended || run_time >= MIN_RUN_TIME)
             && (!running.has_overtaken || run_time >= running.wait.mul_f64(QUANTUM_SHARE));
         if self.is_withheld() != running.is_withheld() {
             return running.is_withheld();

@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use kvmesh_core::attestation::Provenance;
 use kvmesh_core::block::{SLICE_TOKENS, VerifiedSlice};
+use kvmesh_core::key::BLOCK_TOKENS;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::transfer::messages::STALL_TIMEOUT;
 use crate::trust::accepted_header::AcceptedHeader;
 
 /// The size of the slices in all buffers of a node.
@@ -180,6 +182,10 @@ impl ReorderBuffer {
         token_range.end > state.step.end && !state.contains_slice(token_range)
     }
 
+    pub fn is_receiving(&self) -> bool {
+        (self.state.lock().last_arrival).is_some_and(|last| last.time.elapsed() < STALL_TIMEOUT)
+    }
+
     pub fn count_buffered_tokens(&self) -> usize {
         let state = self.state.lock();
         (state.slices.range(state.step.end..))
@@ -213,7 +219,7 @@ impl ReorderBuffer {
     }
 
     /// Removes the contiguous slices from the one that contains `position` to a multiple of
-    /// `alignment_tokens`. Also returns what they rest on.
+    /// `alignment_tokens` in the same block. Also returns what they rest on.
     pub fn take_run(
         &self,
         position: usize,
@@ -229,6 +235,10 @@ impl ReorderBuffer {
         {
             start = entry.0.token_range().end;
             run.push(entry);
+            // An import cannot be interrupted.
+            if start.is_multiple_of(BLOCK_TOKENS) {
+                break;
+            }
         }
         while run
             .pop_if(|(slice, _)| !slice.token_range().end.is_multiple_of(alignment_tokens))

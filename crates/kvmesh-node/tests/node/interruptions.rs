@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use kvmesh_engine::stand_in::StandInConfig;
 use kvmesh_engine::{EngineProfile, Prompt};
-use kvmesh_node::{CompletionRequest, Policy};
+use kvmesh_node::{CompletionRequest, Policy, WaitCause};
 use kvmesh_sim::{DiskFaults, run_simulation};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::harness::*;
 
@@ -317,4 +317,50 @@ fn random_interruptions_with_little_memory_change_no_answer() {
             futures::future::join_all((0..30).map(create_task)).await;
         });
     }
+}
+
+/// The engine imports what it has fetched at once, after computing the front.
+#[test]
+fn command_interrupts_the_import_of_fetched_state() {
+    run_simulation(async {
+        let mut settings = create_settings();
+        settings.engine.profile.import_s_per_token = 0.001;
+        let mesh = TestMesh::start(3, settings).await;
+        let request = create_marked_request(&create_text_with_verifier(2, 2400));
+        mesh.ask(0, request.clone()).await;
+        sleep_seconds(120).await;
+        let completion = mesh.nodes[1].submit(request).unwrap();
+        sleep_seconds(2).await;
+        let wait_for_import = async {
+            while completion.monitor.get_progress().cause != WaitCause::Import {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(Duration::from_secs(40), wait_for_import)
+            .await
+            .unwrap();
+        let command = mesh.ask(1, create_long_request("command", 4, 1)).await;
+        // It takes 0.3 s alone.
+        assert!(command.ttft_s < 0.3 + MAX_DELAY_S, "{command:?}");
+    });
+}
+
+#[test]
+fn prompt_whose_state_has_arrived_interrupts_an_answer() {
+    run_simulation(async {
+        let mesh = TestMesh::start(3, create_settings()).await;
+        let request = create_marked_request(&create_text_with_verifier(2, 900));
+        mesh.ask(0, request.clone()).await;
+        sleep_seconds(120).await;
+        let send_prompt = async {
+            sleep_seconds(2).await;
+            mesh.ask(1, request).await
+        };
+        let (_, answer) = futures::join!(
+            mesh.ask(1, create_long_request("chat", 10, 500)),
+            send_prompt
+        );
+        // The other answer takes 50 s.
+        assert!(answer.ttft_s < 25.0, "{answer:?}");
+    });
 }
