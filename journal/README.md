@@ -49,6 +49,7 @@ Each file records one design decision: the problem, every option with its number
 - [Distributing a rollout's files](rollout-distribution.md)
 - [Editing a template from two computers](template-history.md)
 - [A quorum read after a start, a pause or an outage](quorum-reads.md), which replaced [the template check](template-freshness.md)
+- [Pacing publications](publication-pacing.md)
 - [Congestion after a template edit](template-edit-congestion.md)
 - [Named templates](named-templates.md)
 - [Residents' names on the register](names-on-the-register.md)

@@ -28,7 +28,6 @@ The figures are those of 0.8.0, and were not measured again.
 
 | ID | Bug |
 | --- | --- |
-| H639 | An operator who imports a library floods the mesh, without any fault. With a template every 3 s, 600 boxes send 2,338 control packets/s, and two zones fill a channel to 101 %. With 1,500 boxes, and 120 templates from eight boxes at intervals of 2 s, 106 catalogs are late. With 5,000 boxes and 21 publications a minute through several zones, a command failed after 125 with "only 0 of the 8 required quorum members responded". The guide's "leave a minute between long ones" is no fix |
 | H408 | 600 boxes whose links each lose 25 %, without link-layer retransmissions, do not form a mesh: after an hour, the first box knows 464 members. The guarantee says that a box can join over a path that loses 90 %. The boxes that fail have paths that deliver under 2.5 %, which the promise does not cover |
 | S412 | Two dishonest members make a restarted box use an older template until its next sync, or refuse requests. One suffices for a refusal in the first one to ten minutes after a start |
 | S27 | Boxes that all missed a revocation, and reach no box that has it, serve the revoked box. So does another zone's gateway whose directory still lists it |

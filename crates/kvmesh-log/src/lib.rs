@@ -10,6 +10,7 @@ mod entry;
 mod id;
 pub mod legacy;
 pub mod names;
+pub mod publications;
 pub mod quorum;
 mod register;
 pub mod rollouts;

@@ -77,6 +77,10 @@ impl EncodedBlob {
         self.blob
     }
 
+    pub fn count_chunks(&self) -> usize {
+        self.bytes.len().div_ceil(MAX_CHUNK_BYTES)
+    }
+
     /// Returns the blob that [`Self::decode`] needs.
     pub fn get_base(&self) -> Option<BlobRef> {
         decode::<Difference>(&self.bytes).ok()?.base
@@ -100,7 +104,7 @@ impl EncodedBlob {
             blob_id: compute_blob_id(&self.blob),
             encoding_id: self.id,
             index,
-            chunk_count: self.bytes.len().div_ceil(MAX_CHUNK_BYTES) as u8,
+            chunk_count: self.count_chunks() as u8,
             data: self.bytes.slice_ref(data),
         })
     }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::listing::{IdRange, ItemId, Listing};
 use super::machine::SetDigest;
+use crate::publications::SignedTicket;
 use crate::{BlobRef, EntryId, Register};
 
 /// The data of a chunk or of a page of entries. Its packet crosses every path unfragmented.
@@ -97,6 +98,8 @@ pub enum Request {
     /// Makes a quorum member read soon, for a box with sharing off. The response is a [`Summary`] with
     /// its ages. Boxes of 0.8.0 do not respond.
     Renew,
+    /// The response is the `Duration` for which the publication must wait. Boxes of 0.8.0 do not respond.
+    ReserveSlot(SignedTicket),
 }
 
 /// Asks for a naming that the sender has signed in the mesh of a former operator.

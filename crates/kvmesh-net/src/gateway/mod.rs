@@ -8,6 +8,7 @@ mod messages;
 mod peers;
 mod revocations;
 mod server;
+mod snapshots;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -24,6 +25,8 @@ use crate::mesh::Mesh;
 use crate::operator::{ChangeTarget, Request};
 pub(crate) use former_members::FormerMembers;
 pub(crate) use peers::ZoneBoundary;
+use snapshots::SnapshotCache;
+pub use snapshots::{SnapshotChanges, SnapshotDigests};
 
 const STATUS_QUEUE_CAPACITY: usize = 16;
 
@@ -37,6 +40,8 @@ pub(crate) struct GatewayState {
     status_requests: Mutex<Option<mpsc::Sender<StatusRequest>>>,
     has_foreign_texts: AtomicBool,
     foreign_text_arrival: Notify,
+    snapshots: Mutex<SnapshotCache>,
+    snapshot_arrival: Notify,
 }
 
 impl GatewayState {
@@ -47,6 +52,8 @@ impl GatewayState {
             status_requests: Mutex::default(),
             has_foreign_texts: AtomicBool::new(false),
             foreign_text_arrival: Notify::new(),
+            snapshots: Mutex::default(),
+            snapshot_arrival: Notify::new(),
         })
     }
 
@@ -67,6 +74,7 @@ impl Gateway {
         self.withhold_stored_texts();
         platform.spawn(self.clone().release_texts(self.mesh.log().is_voter()));
         platform.spawn(self.clone().serve_streams());
+        platform.spawn(self.clone().expire_snapshots());
         platform.spawn(self.clone().apply_deferred_revocations());
         platform.spawn(self.run_exchanges(platform.clone()));
     }

@@ -12,7 +12,7 @@ use kvmesh_log::sync::{
     BaseChoice, BlobSketch, Chunk, ChunkQuery, ChunkRequest, ChunkResponse, EncodedBlob,
     MAX_CHUNK_BYTES, MAX_WINDOW_SIZE, Request,
 };
-use kvmesh_log::{BlobRef, Entry, Key, roster};
+use kvmesh_log::{BlobRef, Entry, Key, Register, roster};
 use kvmesh_platform::rate_limiter::RateLimiter;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -134,6 +134,7 @@ impl Log {
             bases.push_front((blob, encoding.get_base()));
             bases.truncate(MAX_REMEMBERED_BASE_COUNT);
         }
+        (self.publications().tree.lock()).record_delivery(peer, get_time());
         self.insert_entries(Some(peer), &[], &[bytes]);
     }
 
@@ -167,6 +168,7 @@ impl Log {
         let Some(encoding) = self.encode_blob(peer, request.blob, request.base).await else {
             return responder.respond(&encode(&ChunkResponse::Missing));
         };
+        (self.publications().tree.lock()).record_delivery(peer, get_time());
         let indices = request.indices.iter().take(MAX_WINDOW_SIZE);
         let mut chunks = indices.filter_map(|index| encoding.get_chunk(*index));
         if let Some(chunk) = chunks.next().or_else(|| encoding.get_chunk(0)) {
@@ -201,6 +203,24 @@ impl Log {
             BaseChoice::Blob(base) => Some(base),
             BaseChoice::Similar => self.select_similar_blob(blob, &bytes, &mut cache).await,
         };
+        let encoding = self.encode_with_base(bytes, base).await?;
+        cache.insert(choice, encoding.clone());
+        Some(encoding)
+    }
+
+    /// Counts the chunks in which the unpublished text `bytes` would travel. Without `base`, it
+    /// searches a similar text.
+    pub(super) async fn count_chunks(&self, bytes: Bytes, mut base: Option<BlobRef>) -> usize {
+        if base.is_none() {
+            let candidates = self.read(|register| list_base_candidates(register, u64::MAX));
+            let mut cache = self.inner.encodings.lock().await;
+            base = self.find_similar_blob(&bytes, candidates, &mut cache).await;
+        }
+        let encoding = self.encode_with_base(bytes, base).await;
+        encoding.map_or(0, |encoding| encoding.count_chunks())
+    }
+
+    async fn encode_with_base(&self, bytes: Bytes, base: Option<BlobRef>) -> Option<EncodedBlob> {
         let base_bytes = match base {
             Some(base) => self.read_for_peer(&base).await,
             None => None,
@@ -212,9 +232,7 @@ impl Log {
             .spawn_blocking(Box::new(move || {
                 _ = sender.send(EncodedBlob::encode(&bytes, &base_bytes.unwrap_or_default()));
             }));
-        let encoding = receiver.await.ok()?;
-        cache.insert(choice, encoding.clone());
-        Some(encoding)
+        receiver.await.ok()
     }
 
     async fn read_for_peer(&self, blob: &BlobRef) -> Option<Bytes> {
@@ -228,7 +246,7 @@ impl Log {
         bytes: &[u8],
         cache: &mut EncodingCache,
     ) -> Option<BlobRef> {
-        let candidates: Vec<_> = {
+        let mut candidates = {
             let replica = self.lock_replica();
             let mut bases = replica.similar_bases.iter();
             if let Some((_, base)) = bases.find(|(other, _)| *other == blob) {
@@ -237,15 +255,18 @@ impl Log {
             let register = &replica.register;
             let entry = register.iter().find(|entry| entry.blob() == Some(blob))?;
             // The requester probably lacks later texts too.
-            let is_earlier =
-                |other: &&Arc<Entry>| other.body().issued_unix_ms <= entry.body().issued_unix_ms;
-            register
-                .iter_keys(..)
-                .filter(|key| matches!(key, Key::Template(_)))
-                .filter_map(|key| register.get_effective(key).filter(is_earlier)?.blob())
-                .filter(|other| *other != blob && other.size_bytes as usize > MAX_CHUNK_BYTES)
-                .collect()
+            list_base_candidates(register, entry.body().issued_unix_ms)
         };
+        candidates.retain(|other| *other != blob);
+        self.find_similar_blob(bytes, candidates, cache).await
+    }
+
+    async fn find_similar_blob(
+        &self,
+        bytes: &[u8],
+        candidates: Vec<BlobRef>,
+        cache: &mut EncodingCache,
+    ) -> Option<BlobRef> {
         if bytes.len() <= MAX_CHUNK_BYTES {
             return None;
         }
@@ -271,4 +292,15 @@ impl Log {
             .max()?;
         Some(base)
     }
+}
+
+/// Returns the long published texts that were issued until `max_issued_unix_ms`.
+fn list_base_candidates(register: &Register, max_issued_unix_ms: u64) -> Vec<BlobRef> {
+    let is_earlier = |entry: &&Arc<Entry>| entry.body().issued_unix_ms <= max_issued_unix_ms;
+    register
+        .iter_keys(..)
+        .filter(|key| matches!(key, Key::Template(_)))
+        .filter_map(|key| register.get_effective(key).filter(is_earlier)?.blob())
+        .filter(|blob| blob.size_bytes as usize > MAX_CHUNK_BYTES)
+        .collect()
 }

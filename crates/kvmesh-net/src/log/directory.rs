@@ -61,5 +61,11 @@ pub(crate) trait MemberDirectory: Send + Sync {
     /// Starts to write the records that are otherwise saved lazily, such as new members.
     fn start_record_save(&self);
 
+    /// Notes that a new template has arrived as part of a series.
+    fn record_import(&self);
+
+    /// See [`kvmesh_log::publications::ZoneCapacity::advertisement_load`].
+    fn compute_advertisement_load(&self) -> f64;
+
     fn receive_records(&self, peer: NodeId, encoded: &[u8]);
 }

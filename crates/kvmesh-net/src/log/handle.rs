@@ -16,7 +16,8 @@ use tokio::time::Instant;
 
 use super::currency::CurrencyMonitor;
 use super::directory::MemberDirectory;
-use super::replica::{Replica, Topology};
+use super::publications::PublicationState;
+use super::replica::{Replica, Topology, get_time};
 use super::segments::Segments;
 use super::task_state::{
     EncodingCache, PendingPushes, SharedMerges, StoreQueues, StoredLog, TemplateTexts, WitnessCheck,
@@ -51,6 +52,7 @@ pub(super) struct Inner {
     pub segments: tokio::sync::Mutex<Segments>,
     pub encodings: tokio::sync::Mutex<EncodingCache>,
     pub pending_pushes: Mutex<PendingPushes>,
+    pub publications: PublicationState,
     pub merges: SharedMerges,
     pub witness_check: Mutex<WitnessCheck>,
     pub store_queues: Mutex<StoreQueues>,
@@ -90,6 +92,7 @@ impl Log {
             segments: stored.segments.into(),
             encodings: Default::default(),
             pending_pushes: Mutex::default(),
+            publications: PublicationState::default(),
             merges: SharedMerges::default(),
             witness_check: Mutex::default(),
             store_queues: Mutex::default(),
@@ -276,16 +279,23 @@ impl Log {
         blobs: &[Bytes],
     ) -> Vec<Result<Insertion, InsertError>> {
         self.refresh_members();
-        let topology = self.get_topology();
+        let mut topology = self.get_topology();
+        if source.is_some() {
+            let (tree, count) = (self.publications().tree.lock(), topology.member_count);
+            tree.prune_links(&mut topology.links, entries, count, get_time());
+        }
         let results = self
             .lock_replica()
             .insert_entries(source, entries, blobs, &topology);
         let is_added = |result: &Result<_, _>| matches!(result, Ok(Insertion::Added { .. }));
         // After a power cut, a box must still list the members on which it has confirmed a change.
-        let mut pairs = std::iter::zip(entries, &results);
-        if pairs.any(|(entry, result)| is_added(result) && entry.body().key.get_author().is_none())
-        {
+        let operator_entries: Vec<_> = std::iter::zip(entries, &results)
+            .filter(|(entry, result)| is_added(result) && entry.body().key.get_author().is_none())
+            .map(|(entry, _)| entry)
+            .collect();
+        if !operator_entries.is_empty() {
             self.directory().start_record_save();
+            self.record_operator_entries(&operator_entries, topology.member_count);
         }
         if !blobs.is_empty() || results.iter().any(is_added) {
             self.notify_change();

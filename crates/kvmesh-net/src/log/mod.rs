@@ -12,6 +12,7 @@ mod handle;
 mod member_polls;
 pub mod names;
 mod persistence;
+mod publications;
 mod pull;
 mod push;
 mod quorum;

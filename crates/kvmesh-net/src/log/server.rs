@@ -104,6 +104,9 @@ impl Log {
                         self.clone().send_former_naming(peer, request, responder),
                     ));
                 }
+                Request::ReserveSlot(ticket) => {
+                    responder.respond(&encode(&self.reserve_slot(ticket)));
+                }
                 Request::MarkVoter(summary) => {
                     spawn(Box::pin(
                         self.clone().answer_mark_voter(peer, summary, responder),

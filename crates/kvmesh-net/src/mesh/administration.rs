@@ -3,6 +3,7 @@
 mod commands;
 mod context_sizes;
 mod receipts;
+mod slots;
 
 use std::time::Duration;
 

@@ -271,6 +271,14 @@ impl MemberDirectory for Mutex<State> {
         state.driver_wakeup.notify_one();
     }
 
+    fn record_import(&self) {
+        self.lock().broadcast.import_time = Some(Instant::now());
+    }
+
+    fn compute_advertisement_load(&self) -> f64 {
+        self.lock().broadcast.compute_load()
+    }
+
     fn receive_records(&self, peer: NodeId, encoded: &[u8]) {
         self.lock().receive_records(peer, encoded);
     }

@@ -165,6 +165,11 @@ impl Mesh {
         self.inner.broadcaster.are_advertisements_rare()
     }
 
+    /// Whether a series of new templates is arriving in a large mesh.
+    pub fn is_importing(&self) -> bool {
+        self.lock_state().broadcast.is_importing()
+    }
+
     /// Whether the mesh is too small for batches, and so has no tree.
     pub fn floods_advertisements(&self) -> bool {
         self.inner.broadcaster.floods_advertisements()

@@ -2,6 +2,7 @@
 //! set. The commands, the lab and the tests all take them here.
 
 mod gateways;
+mod pacing;
 mod protocol;
 mod receipts;
 mod reconfiguration;
@@ -26,6 +27,7 @@ use parking_lot::Mutex;
 
 use crate::log::QUORUM_TIMEOUT;
 pub use gateways::{GATEWAY_READ_TIMEOUT, find_working_route, move_gateways};
+pub use pacing::{SlotWait, wait_for_slot};
 pub use protocol::{
     ChangeError, ChangeTarget, ContextGroup, EncodedChange, Request, Response, Route,
 };

@@ -6,13 +6,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kvmesh_core::identity::{NodeId, PublicKey};
+use kvmesh_log::publications::{SignedTicket, Ticket};
 use kvmesh_log::sync::PeerState;
 use kvmesh_log::templates::EditBase;
 use kvmesh_log::zones::DeferredRevocation;
-use kvmesh_log::{BlobRef, Change, Entry, EntryError, EntryId, ZoneId};
+use kvmesh_log::{BlobRef, Change, Entry, EntryError, EntryId, Key, ZoneId};
 use serde::{Deserialize, Serialize};
 
-use super::receipts::{Receipt, ReceiptSubject};
+use super::pacing::SlotWait;
+use super::receipts::{Receipt, ReceiptSubject, compressed_receipts};
+use crate::gateway::{SnapshotChanges, SnapshotDigests};
 
 /// A box, in this process or behind its HTTP API.
 pub trait ChangeTarget: Sync {
@@ -94,6 +97,18 @@ pub enum Request {
     ProbeStates(Vec<NodeId>),
     /// Is answered with [`Response::Receipts`], those of a write quorum. Needs protocol version 3.
     CollectReceipts(ReceiptSubject),
+    /// Measures a change of `key` with these texts. Is answered with [`Response::Ticket`]. 0.8.0
+    /// lacks it, and those below.
+    CreateTicket { key: Key, blobs: Vec<Bytes> },
+    /// Queues a publication. Is answered with [`Response::SlotWait`] until it may be submitted.
+    PollSlot(SignedTicket),
+    /// Is answered with [`Response::Delay`], the publication's wait for the box's own zone.
+    ReserveSlot {
+        ticket: SignedTicket,
+        timeout: Duration,
+    },
+    /// Is answered with [`Response::SnapshotChanges`].
+    GetSnapshotChanges(SnapshotDigests),
 }
 
 /// Boxes with one context size.
@@ -132,7 +147,11 @@ pub enum Response {
     Route(Route),
     ContextSizes(Vec<ContextGroup>),
     States(Vec<(NodeId, PeerState)>),
-    Receipts(Vec<Receipt>),
+    Receipts(#[serde(with = "compressed_receipts")] Vec<Receipt>),
+    Ticket(Ticket),
+    SlotWait(SlotWait),
+    Delay(Duration),
+    SnapshotChanges(SnapshotChanges),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

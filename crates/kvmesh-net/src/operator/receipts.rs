@@ -80,6 +80,33 @@ impl Receipt {
     }
 }
 
+/// The receipts of a quorum list nearly the same heads, 16 bytes for each template.
+pub(super) mod compressed_receipts {
+    use bytes::Bytes;
+    use kvmesh_core::codec::{decode, encode};
+    use kvmesh_core::compression::{compress, decompress};
+    use serde::de::Error;
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use super::Receipt;
+
+    /// Covers 30 receipts with 8,000 heads each.
+    const MAX_RECEIPTS_BYTES: usize = 4 << 20;
+
+    pub fn serialize<S: Serializer>(
+        receipts: &[Receipt],
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&compress(&encode(receipts), &[]))
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Vec<Receipt>, D::Error> {
+        let bytes = decompress(&Bytes::deserialize(deserializer)?, &[], MAX_RECEIPTS_BYTES);
+        let bytes = bytes.ok_or_else(|| Error::custom("malformed or too many receipts"))?;
+        decode(&bytes).map_err(Error::custom)
+    }
+}
+
 /// What a command knows of a zone that it reaches through gateways, without their word.
 #[derive(Clone)]
 pub struct RemoteZone {

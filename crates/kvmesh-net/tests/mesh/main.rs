@@ -20,6 +20,7 @@ mod merging;
 mod named_templates;
 mod partial_connectivity;
 mod partitions;
+mod publication_pacing;
 mod quorum_reads;
 mod quorum_sets;
 mod reconnection;

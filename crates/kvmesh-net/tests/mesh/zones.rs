@@ -22,6 +22,7 @@ use crate::cluster::{
     Cluster, create_key_pair, create_random_text, has_template_text, run_with_seeds, sleep_seconds,
 };
 use crate::log_ages::expect_responses;
+use crate::publication_pacing::import_templates;
 use crate::requests;
 
 const ZONE_NAMES: [&str; 3] = ["main", "east", "west"];
@@ -445,5 +446,21 @@ fn gateway_cannot_report_a_change_as_confirmed_without_its_quorum() {
         (cluster.network).apply_fault(&LinkFault::Partition(vec![6, 7]));
         assert_unconfirmed(publish("closed").await, "east");
         assert!(target.receipts.lock().len() >= 3);
+    });
+}
+
+/// Bug H639.
+#[test]
+fn commands_in_all_zones_share_one_schedule() {
+    kvmesh_sim::run_simulation(async {
+        let cluster = start_site(1).await;
+        // Each text takes 6 s of the budget, so three separate schedules would end within 50 s.
+        let box_indices = Vec::from_iter(0..BOX_COUNT).repeat(2);
+        let slot_times = import_templates(&cluster, &box_indices, 60_000).await;
+        let duration_s = (slot_times[23] - slot_times[0]).as_secs();
+        assert!(
+            (80..130).contains(&duration_s),
+            "duration_s is {duration_s}"
+        );
     });
 }

@@ -9,6 +9,7 @@ use derive_new::new;
 use kvmesh_core::budget::{Budget, BudgetLimit};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::{LANDMARK_COUNT, MAX_DATAGRAM_TIME, Position, compute_goodput};
+use kvmesh_log::publications::ChannelEstimate;
 use kvmesh_net::transport::Service;
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -21,6 +22,8 @@ const AIRTIME_SHARE: f64 = 0.08;
 /// 250 packets/s among 600 boxes count as flooding. The rest is a margin for the debts that boxes run
 /// up. The boxes of a larger mesh each get as much as one of 600.
 const MESH_PACKETS_PER_S: f64 = 180.0;
+/// What remains of that during an import, whose packets exceed [`MAX_UNPACED_SHARE`].
+const IMPORT_PACKET_SHARE: f64 = 0.5;
 pub const MAX_SHARING_MEMBER_COUNT: usize = 600;
 /// The airtime of a frame's headers and channel access, in bytes at the path's goodput.
 const FRAME_OVERHEAD_BYTES: f64 = 200.0;
@@ -110,11 +113,15 @@ impl Pacer {
             .map(|neighbor| neighbor.path.bytes_per_s)
             .collect();
         let position = neighbors.map(|handle| handle.get_position());
-        Channel::new(
+        let mut channel = Channel::new(
             self.env.count_members(),
             neighbor_rates,
             &position.unwrap_or_default(),
-        )
+        );
+        if (self.env.mesh.as_ref()).is_some_and(|mesh| mesh.is_importing()) {
+            channel.packets_per_s *= IMPORT_PACKET_SHARE;
+        }
+        channel
     }
 
     /// The time in which this box earns one delta.
@@ -157,6 +164,7 @@ impl Pacer {
             let channel = self.measure_channel();
             // Most go to the nearest neighbors.
             if let Some(rate) = (channel.neighbor_rates).get(channel.neighbor_rates.len() / 4) {
+                self.report_channel(&channel, *rate);
                 let cost =
                     channel.compute_cost(packet_count, packet_count * UNPACED_PACKET_BYTES, *rate);
                 // A burst, such as a publication, is charged at once.
@@ -173,6 +181,19 @@ impl Pacer {
                 charged_costs.spend(limit, cost.as_secs_f64(), now_s);
                 self.charge_cost(cost);
             }
+        }
+    }
+
+    /// Lets the log pace the operator's publications by their airtime.
+    fn report_channel(&self, channel: &Channel, near_bytes_per_s: f64) {
+        if let Some(peers) = &self.env.peers {
+            let position = peers.neighbors.get_position();
+            peers.mesh.log().set_channel_estimate(ChannelEstimate {
+                neighbor_count: channel.neighbor_rates.len(),
+                near_bytes_per_s,
+                far_bytes_per_s: *(channel.neighbor_rates.last()).unwrap_or(&near_bytes_per_s),
+                typical_bytes_per_s: position.estimate_typical_bytes_per_s(),
+            });
         }
     }
 

@@ -33,7 +33,9 @@ use crate::terminal::Output;
 pub use enrolment::{check_image_files, enrol_from_image, load_join_addresses};
 pub use key_file::KeyOptions;
 pub use key_file::write_key_file;
-pub use publication::{add_zones, apply_change, publish_client_profile, publish_template};
+pub use publication::{
+    add_zones, apply_change, publish_client_profile, publish_template, wait_for_publication_slot,
+};
 pub(crate) use session::check_operator;
 
 #[derive(Subcommand)]

@@ -1,12 +1,29 @@
 //! Makes changes without prompts or a replica, for programs such as the lab.
 
+use bytes::Bytes;
 use futures::executor::block_on;
-use kvmesh_log::Change;
+use kvmesh_log::{Change, Key};
 use kvmesh_net::mesh::Operator;
-use kvmesh_net::operator::NewZone;
+use kvmesh_net::operator::{NewZone, SlotWait, wait_for_slot};
 use tokio::task::spawn_blocking;
 
 use crate::client::Client;
+
+/// Resolves when a change of `key` to `blob` may be submitted through the box at `url`.
+pub async fn wait_for_publication_slot(
+    url: &str,
+    operator: &Operator,
+    key: Key,
+    blob: Bytes,
+) -> anyhow::Result<()> {
+    let (client, operator) = (Client::new(url, None), operator.clone());
+    let wait = async move {
+        let ticket = operator.request_ticket(&client, key, vec![blob]).await?;
+        let sleep = |wait: SlotWait| async move { std::thread::sleep(wait.poll_interval) };
+        wait_for_slot(&client, ticket, sleep).await
+    };
+    Ok(spawn_blocking(move || block_on(wait)).await??)
+}
 
 /// Publishes `text` unchanged through the box at `url`. Resolves when the change is confirmed.
 pub async fn publish_template(

@@ -1,5 +1,6 @@
 //! The checks and waits around the changes that one command makes through one box.
 
+mod pacing;
 mod zones;
 
 use std::sync::Arc;
@@ -388,6 +389,7 @@ impl OperatorSession {
 
     /// Like [`Self::submit_change`], in this zone alone.
     pub fn confirm_change(&self, change: Change, base: Option<EditBase>) -> anyhow::Result<()> {
+        self.pace_change(&change, base.is_some())?;
         self.submit_to_box(change.clone(), base)?;
         Ok(self.verify_remote_confirmation(&change)?)
     }

@@ -1,10 +1,14 @@
 //! Operator commands that would have no effect, or an unintended one.
 
+use std::time::Duration;
+
 use kvmesh_log::HISTORY_LENGTH;
+use kvmesh_log::publications::{PublicationClass, SignedTicket, Ticket};
 use kvmesh_net::mesh::MAX_TEMPLATE_BYTES;
+use kvmesh_net::operator::{ChangeTarget, Request};
 use serde_json::json;
 
-use crate::harness::{SAVE_MESSAGE, TestBox, wait_until};
+use crate::harness::{SAVE_MESSAGE, TestBox, create_operator, run_future, wait_until};
 
 #[test]
 fn closure_that_admits_no_box_requires_allow_empty() {
@@ -385,4 +389,38 @@ fn new_invitation_is_reported_until_a_start_uses_it_despite_a_disk_error() {
         operator
     );
     assert!(doctor_output.contains("is still unused"), "{doctor_output}");
+}
+
+/// Bug H639.
+#[test]
+fn publication_explains_its_wait_and_an_edit_and_a_removal_overtake_it() {
+    let mut boxes = Vec::new();
+    for index in 0..4 {
+        boxes.push(TestBox::start_member(&format!("{index}A"), boxes.first()));
+    }
+    (boxes.iter()).for_each(|test_box| test_box.wait_for_members(4));
+    let key_option = boxes[0].write_operator_key();
+    boxes[0].publish_text("first", &[&key_option]);
+    // Another box reserves the slots of long texts, each of which takes about 5 s.
+    let operator = create_operator();
+    for id in 0..100 {
+        let ticket = Ticket {
+            id,
+            class: PublicationClass::Addition,
+            chunk_count: u8::MAX,
+        };
+        let request = Request::ReserveSlot {
+            ticket: SignedTicket::sign(operator.key_pair(), ticket),
+            timeout: Duration::from_secs(5),
+        };
+        run_future(ChangeTarget::send_request(&boxes[1], request)).unwrap();
+    }
+    let path = boxes[0].write_file("recipes.txt", "new text");
+    let publish = ["template", "publish", &path, "--yes", &key_option];
+    boxes[0].abort_command(&publish, "Waiting until the mesh can carry this change");
+
+    boxes[0].publish_text("second", &[&key_option]);
+    boxes[0].run_text_command(&["template", "remove", "house", "--yes", &key_option]);
+    // The next change would have submitted an interrupted one that this computer had saved.
+    assert_eq!(boxes[0].run_json_command(&["template", "list"]), json!([]));
 }

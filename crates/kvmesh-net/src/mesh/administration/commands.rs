@@ -27,6 +27,10 @@ impl ChangeTarget for Mesh {
         let operator = self.operator_key();
         match request {
             Request::GetSnapshot => return Ok(self.create_snapshot()),
+            Request::GetSnapshotChanges(digests) => {
+                let changes = digests.select_changes(self.create_snapshot());
+                return Ok(Response::SnapshotChanges(changes));
+            }
             Request::GetContextSizes => {
                 return Ok(Response::ContextSizes(self.group_context_sizes()));
             }
@@ -74,6 +78,20 @@ impl ChangeTarget for Mesh {
             Request::CollectReceipts(subject) => {
                 return Ok(Response::Receipts(self.collect_receipts(&subject).await?));
             }
+            Request::CreateTicket { key, blobs } => {
+                return Ok(Response::Ticket(
+                    self.log().create_ticket(key, &blobs).await,
+                ));
+            }
+            Request::PollSlot(ticket) => {
+                let wait = self.poll_slot(ticket).await?;
+                return Ok(wait.map_or(Response::Done, Response::SlotWait));
+            }
+            Request::ReserveSlot { ticket, timeout } => {
+                return Ok(Response::Delay(
+                    self.reserve_for_zone(ticket, timeout).await,
+                ));
+            }
             Request::Transfer(members) => self.transfer_log(members).await?,
             Request::HandOver(proposal_id) => self.hand_over(proposal_id).await?,
             Request::IdentifyGateways => {
@@ -86,7 +104,7 @@ impl ChangeTarget for Mesh {
                 return Ok(Response::Route(route));
             }
             Request::Forward { route, request } => {
-                return self.gateway().forward_request(route, request).await;
+                return self.gateway().forward_command(route, request).await;
             }
             Request::ViewStatus(query) => {
                 return Ok(Response::Blob(Some(

@@ -12,6 +12,7 @@ use tokio::time::{Instant, timeout};
 
 use super::Broadcaster;
 use super::batch::{Batch, CHUNK_BYTES, CompressedBatch, WINDOW_SIZE};
+use super::budget::BUDGET_WINDOW;
 use super::dictionary::concatenate_records;
 use super::relay::REPETITION_DELAY;
 use super::withheld::Entry;
@@ -26,6 +27,8 @@ const MAX_BATCH_RECORD_COUNT: usize = 64;
 /// A leaf may have missed an unacknowledged batch, which has few records.
 const ANNOUNCED_RECORD_COUNT: usize = 8;
 const LAZY_BATCH_DELAY: Duration = Duration::from_secs(3600);
+/// During an import, the advertisements of unused templates wait this long, and so share packets.
+const IMPORT_BATCH_DELAY: Duration = BUDGET_WINDOW;
 /// The pacing delay changes with the budget.
 const POLL_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -63,6 +66,8 @@ impl State {
         for (entry, record) in self.iter_queued_records() {
             let delay = if entry.urgency == Urgency::Lazy {
                 LAZY_BATCH_DELAY.saturating_sub(entry.start_time.elapsed())
+            } else if entry.priority == 0 && self.broadcast.is_importing() {
+                IMPORT_BATCH_DELAY.saturating_sub(entry.start_time.elapsed())
             } else {
                 size_bytes += record.encoded.len();
                 Duration::ZERO

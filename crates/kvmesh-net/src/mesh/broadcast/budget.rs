@@ -14,6 +14,8 @@ const MAX_PACKET_COUNT: usize = 24;
 /// One trending text and a tree construction can take a whole window, and the next stampede
 /// must not wait for that.
 const MAX_URGENT_PACKET_COUNT: usize = 64;
+/// Below this, advertisements count as rare.
+const RARE_PACKET_COUNT: usize = MAX_PACKET_COUNT / 3;
 /// Paced batches get this many packets per window, however many the others take.
 const MIN_PACED_PACKET_COUNT: usize = 5;
 
@@ -71,7 +73,16 @@ impl PacketBudget {
     }
 
     pub fn allows_lazy_records(&self) -> bool {
-        self.paced_costs.sum_window() + self.unpaced_costs.sum_window() < MAX_PACKET_COUNT / 3
+        self.paced_costs.sum_window() + self.unpaced_costs.sum_window() < RARE_PACKET_COUNT
+    }
+
+    /// Returns 0 while advertisements are rare, and 1 once they take the whole budget.
+    pub fn compute_load(&self) -> f64 {
+        let packet_count = self.paced_costs.sum_window() + self.unpaced_costs.sum_window();
+        let excess_count = packet_count
+            .min(MAX_PACKET_COUNT)
+            .saturating_sub(RARE_PACKET_COUNT);
+        excess_count as f64 / (MAX_PACKET_COUNT - RARE_PACKET_COUNT) as f64
     }
 
     pub fn allows_urgent_batch(&self) -> bool {

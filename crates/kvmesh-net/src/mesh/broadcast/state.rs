@@ -21,6 +21,8 @@ const MIN_TREE_AGE: Duration = Duration::from_secs(90);
 const MAX_TREE_AGE: Duration = Duration::from_secs(6 * 3600);
 /// Bounds the delay that a dishonest batcher can cause. The box's own backlog adds to it.
 const WITHHOLDING_TIMEOUT: Duration = Duration::from_secs(2 * 3600);
+/// An import has ended after this time without a new template.
+const IMPORT_TIMEOUT: Duration = Duration::from_secs(150);
 /// Per box: the announcements of a flooded record, and their acknowledgements.
 const FLOOD_PACKET_COUNT: usize = 6;
 
@@ -45,6 +47,8 @@ pub struct BroadcastState {
     pub(super) upstream_peer: Option<NodeId>,
     /// When no candidate for the batcher responded.
     pub(super) batcher_failure_time: Option<Instant>,
+    /// When a new template last arrived as part of a series.
+    pub(in crate::mesh) import_time: Option<Instant>,
     pub(super) batcher_wakeup: Arc<Notify>,
     pub(super) submission_wakeup: Arc<Notify>,
 }
@@ -64,6 +68,14 @@ impl BroadcastState {
             self.needs_repair_batch = true;
             self.batcher_wakeup.notify_one();
         }
+    }
+
+    pub(in crate::mesh) fn compute_load(&self) -> f64 {
+        self.budget.compute_load()
+    }
+
+    pub(in crate::mesh) fn is_importing(&self) -> bool {
+        (self.import_time).is_some_and(|time| time.elapsed() < IMPORT_TIMEOUT)
     }
 
     pub(super) fn needs_tree(&self) -> bool {

@@ -147,10 +147,9 @@ impl Advertiser {
         let topic = MemberTopic::TemplateAdvertisement;
         self.env
             .publish_record(topic, assignment.slot, encode(&advertisement), urgency);
-        self.env
-            .mesh
-            .as_ref()?
-            .set_advertisement_priority(assignment.slot, (assignment.use_count - 0.5) as u16);
+        // The first count of a published template is its origin's request, not a use.
+        let priority = assignment.use_count - 0.5 + f64::from(!template.is_published());
+        (self.env.mesh.as_ref()?).set_advertisement_priority(assignment.slot, priority as u16);
         Some(())
     }
 
