@@ -7,11 +7,13 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use async_trait::async_trait;
+use bytes::Bytes;
 use kvmesh_clients::Recording;
 use kvmesh_core::identity::KeyPair;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::stand_in::StandInConfig;
 use kvmesh_engine::{EngineProfile, Message, Prompt, Role};
+use kvmesh_log::Key;
 use kvmesh_log::ZoneId;
 use kvmesh_log::zones::MAX_ZONE_COUNT;
 use kvmesh_net::mesh::{
@@ -310,6 +312,12 @@ pub trait Cluster {
 
     /// Resolves once the publication is confirmed.
     async fn publish_template(&self, publication: &Publication) -> Result<()>;
+
+    /// Resolves when the mesh can carry a change of `key` to `blob` through `node`. Like a command,
+    /// the replay waits for that before each publication.
+    async fn wait_for_slot(&self, _node: usize, _key: Key, _blob: Bytes) -> Result<()> {
+        Ok(())
+    }
 
     /// Like [`Self::publish_template`].
     async fn publish_client_profile(&self, _publication: &ProfilePublication) -> Result<()> {

@@ -15,9 +15,11 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::future::try_join_all;
 use kvmesh::config::{Config, StandInSettings};
 use kvmesh_core::trace::Event;
+use kvmesh_log::Key;
 use kvmesh_net::mesh::Operator;
 use kvmesh_platform::Disk;
 use kvmesh_platform::os::OsDisk;
@@ -318,6 +320,11 @@ impl Cluster for ProcessCluster {
         let url = self.nodes[publication.node].get_url();
         let Publication { name, text, .. } = publication;
         kvmesh::operator::publish_template(&url, &self.operator, name, text).await
+    }
+
+    async fn wait_for_slot(&self, node: usize, key: Key, blob: Bytes) -> Result<()> {
+        let url = self.nodes[node].get_url();
+        kvmesh::operator::wait_for_publication_slot(&url, &self.operator, key, blob).await
     }
 
     async fn publish_client_profile(&self, publication: &ProfilePublication) -> Result<()> {

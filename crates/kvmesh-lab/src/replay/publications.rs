@@ -1,9 +1,12 @@
 //! Publishes a workload's templates, and records their versions.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::TryFutureExt;
+use kvmesh_log::client_profiles::get_profile_key;
+use kvmesh_log::{Key, NameHash, TextBlob};
 use kvmesh_net::mesh::ChangeError;
 use tokio::time::{sleep, timeout};
 
@@ -22,9 +25,11 @@ impl<'a> Phase<'a> {
         evidence
             .publications
             .push(self.add_timestamp(publication.clone()));
+        let key = Key::Template(NameHash::compute(name));
+        let slot = self.wait_for_slot(*node, key, name, text.clone());
         let publish = self.confirm_publication(publication);
         if !self.cluster.selects_template(name) {
-            return Box::pin(publish.map_ok(drop));
+            return Box::pin(slot.and_then(|()| publish).map_ok(drop));
         }
         let versions = evidence.template_versions.entry(name.clone()).or_default();
         let index = versions.len();
@@ -46,6 +51,7 @@ impl<'a> Phase<'a> {
         };
         Box::pin(async move {
             let _guard = lock.lock().await;
+            slot.await?;
             record_time(|version| &mut version.submitted_s);
             if publish.await? {
                 record_time(|version| &mut version.confirmed_s);
@@ -68,8 +74,8 @@ impl<'a> Phase<'a> {
         let lock = locks.entry(format!("client:{name}")).or_default().clone();
         Box::pin(async move {
             let _guard = lock.lock().await;
-            let fault_lock = self.replay.nodes.borrow()[*node].fault_lock.clone();
-            drop(fault_lock.lock().await);
+            let key = get_profile_key(name);
+            (self.wait_for_slot(*node, key, name, profile.encode().into())).await?;
             timeout(
                 PUBLICATION_TIMEOUT,
                 self.cluster.publish_client_profile(publication),
@@ -81,12 +87,17 @@ impl<'a> Phase<'a> {
         })
     }
 
+    /// Also waits for a start of `node` that is in progress. The wait of a command has no timeout.
+    async fn wait_for_slot(self, node: usize, key: Key, name: &str, text: Arc<str>) -> Result<()> {
+        let fault_lock = self.replay.nodes.borrow()[node].fault_lock.clone();
+        drop(fault_lock.lock().await);
+        let name = name.to_owned();
+        let blob = TextBlob { name, text }.encode();
+        self.cluster.wait_for_slot(node, key, blob).await
+    }
+
     /// Returns false if a zone of an estate stays unreachable, which a workload's faults may cause.
     async fn confirm_publication(self, publication: &Publication) -> Result<bool> {
-        let fault_lock = self.replay.nodes.borrow()[publication.node]
-            .fault_lock
-            .clone();
-        drop(fault_lock.lock().await);
         let mut is_saved = false;
         let publish = async {
             while let Err(error) = self.cluster.publish_template(publication).await {

@@ -16,12 +16,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
+use bytes::Bytes;
 use futures::future::try_join_all;
 use kvmesh_core::trace::Event;
 use kvmesh_engine::Engine;
 use kvmesh_engine::stand_in::{self, StandInConfig};
+use kvmesh_log::Key;
 use kvmesh_net::mesh::{Credentials, Mesh, MeshConfig, Operator};
 use kvmesh_net::neighbors::NeighborConfig;
+use kvmesh_net::operator::{SlotWait, wait_for_slot};
 use kvmesh_node::{Node, NodeConfig};
 use kvmesh_platform::{Disk, Platform};
 use kvmesh_sim::{ExternalDisk, PartPool, SimNetwork, Site};
@@ -335,6 +338,16 @@ impl Cluster for SimulatedCluster {
         let operator = self.operator.clone();
         self.run_on_node(node, async move {
             Ok(operator.publish_template(&mesh, &name, &text).await?)
+        })
+        .await
+    }
+
+    async fn wait_for_slot(&self, node: usize, key: Key, blob: Bytes) -> Result<()> {
+        let (mesh, operator) = (self.get_mesh(node)?, self.operator.clone());
+        self.run_on_node(node, async move {
+            let ticket = operator.request_ticket(&mesh, key, vec![blob]).await?;
+            let sleep = |wait: SlotWait| tokio::time::sleep(wait.poll_interval);
+            Ok(wait_for_slot(&mesh, ticket, sleep).await?)
         })
         .await
     }
