@@ -1,6 +1,6 @@
 """Workloads whose slowest prompts are far from their limit. journal/hard-cases.md has their results."""
 
-from bench.workloads.generator import PEAK_PROMPTS_PER_HOUR, Workload
+from bench.workloads.generator import MEAN_PROMPTS_PER_HOUR, PEAK_PROMPTS_PER_HOUR, Workload
 from bench.workloads.variants import iter_measured_prompts
 
 
@@ -76,4 +76,28 @@ def build_staged_power_return(seed: int, topology: str) -> Workload:
     return workload
 
 
-HARD_CASE_BUILDERS = [build_edit_and_republish, build_rolling_failures, build_newcomers, build_staged_power_return]
+def build_library_import(seed: int, topology: str) -> Workload:
+    """The operator imports 400 templates of about 1,500 tokens through eight boxes, with a command every 3 s.
+
+    The commands wait for their slots, which takes about four hours. Residents use the house text meanwhile.
+    """
+    workload = Workload(
+        "library-import", seed, topology, template_count=0, flash_mb=1000, duration_s=14_400, history_per_node=0
+    )
+    rng = workload.rng
+    publishers = rng.sample(range(workload.node_count), 8)
+    for index in range(400):
+        text_id = workload.add_text(f"library-{index}", rng.randint(600, 2400))
+        workload.add_event("publish", 3 * index, node=rng.choice(publishers), name=text_id, instructions=[text_id])
+    for _ in range(round(MEAN_PROMPTS_PER_HOUR * workload.duration_s / 3600)):
+        workload.add_prompt(rng.uniform(0, workload.duration_s), rng.randrange(workload.node_count), ["house"], "house")
+    return workload
+
+
+HARD_CASE_BUILDERS = [
+    build_library_import,
+    build_edit_and_republish,
+    build_rolling_failures,
+    build_newcomers,
+    build_staged_power_return,
+]
