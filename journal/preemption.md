@@ -102,6 +102,7 @@ The quantum of 1 % of the wait applies only to a prompt that has overtaken a sho
 | The quantum only against prompts that were waiting when the run began | The same, because a client's next prompt arrives just after that |
 | Ending the protection at the first progress | A prefill that imports for 3 s after each of the commands, 1 s apart, did not finish within 60 of them |
 | Counting any longer restoration than the last as progress | The same test. Only computed tokens count now |
+| Letting a suspended prompt interrupt at once | Under random load, two prompts interrupted each other without end, each looking shorter while it waited. A run now lasts 0.1 s first |
 | Leaving a suspended sequence's cells in llama.cpp's cache | Not built. Attention covers all cells up to the last used one, so the short prompt would pay for the long one's length |
 | Continuing an interrupted batch at its layer | Not built. It needs the batch's activations and the codec's state, several MB for each of six prompts |
 

@@ -19,4 +19,4 @@ All threads are tried again after 20 times the stalled duration, and at most 60 
 
 **Limit.** One batch stalls at each retry. Another thread of the box's own process is not noticed.
 
-**Test.** `thread_count_follows_the_cpus_that_other_processes_leave`.
+**Test.** `thread_count_follows_the_cpus_that_other_processes_leave`, which models the stall. The gain was not measured on real threads.
