@@ -19,4 +19,5 @@ All threads are tried again after 20 times the stalled duration, and at most 60 
 
 **Limit.** One batch stalls at each retry. Another thread of the box's own process is not noticed.
 
-**Test.** `thread_count_follows_the_cpus_that_other_processes_leave`, which models the stall. The gain was not measured on real threads.
+**Test.** `thread_count_follows_the_cpus_that_other_processes_leave`, which models the stall.
+On four loaded CPUs with a busy process, `kvmesh-lab calibrate --thread-count 4 --round-count 1`, whose reference runs on that backend, was twice unfinished after 45 s before the fix. With it, both runs finished, at 202 and 180 tokens/s. Generation was not measured.
