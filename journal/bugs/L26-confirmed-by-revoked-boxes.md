@@ -30,7 +30,7 @@ That alone passed the simulated test and failed both scripts, whose boxes are ki
   The computer that signed those sends them again with its next change. Names have no operator's signature.
 - **What the former member learns:** that the member runs, and which of its own entries the member lacked. It gets no session, digest or entry. Only at a join address does it get the member's certificate, with its label, like any box there.
 - **What a stolen box gains:** it can deliver an edit late that the operator has sent only to it. Any later edit outranks that one.
-- **When:** only for an expelled box, or once three boxes are revoked, because fewer confirm nothing alone. Other meshes send no new packet.
+- **When:** only for an expelled box, once three boxes are revoked, or for a revoked [set of one or two](L1050-revoked-set-of-two.md). Others confirm nothing alone. Other meshes send no new packet.
 
 | Option | Why not |
 | --- | --- |
@@ -40,6 +40,7 @@ That alone passed the simulated test and failed both scripts, whose boxes are ki
 | Only quorum members pull | The former members may list none of them |
 
 **Cost.** While such a box runs, a zone starts about one pull per 5 s, and one per 15 s for each join address: a QUIC handshake and a digest, and once per member a list of 16 bytes per entry. A longer log lengthens that interval.
+Between six members and three revoked processes, packets rose from 9.6 to 12.8 per second, and from 8.3 to 14.3 with revoked boxes at the join addresses (one run of 180 s each).
 In six simulations of three members after a partition of ten minutes, the edit arrived 11 to 34 s after the reconnection. An earlier version waited for three expelled boxes, and took 45 s, 74 s and over 90 s. A former member retries a link every 90 s.
 
 **Tests.** `edit_that_former_members_have_confirmed_reaches_the_members`, `former_members_at_a_join_address_need_not_list_any_member`, `former_members_get_no_entry_and_change_no_membership`, and both scripts.

@@ -11,8 +11,9 @@ use std::time::Duration;
 use kvmesh_core::digest::Digest;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::currency::WithAges;
+use kvmesh_log::quorum::MIN_COPY_COUNT;
 use kvmesh_log::zones::SiteInventory;
-use kvmesh_log::{BlobRef, Change, Entry, EntryId, Key};
+use kvmesh_log::{BlobRef, Change, Entry, EntryId, Key, Value};
 use kvmesh_platform::Platform;
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -95,10 +96,20 @@ impl Gateway {
     pub(crate) async fn pull_from_former_members(
         self,
         former_members: Arc<FormerMembers>,
+        count_revoked_boxes: impl Fn() -> usize,
         platform: Platform,
     ) {
         let peers = &former_members.peers;
         loop {
+            // Fewer confirm no edit without a member or an expelled box, unless they were a whole set.
+            if count_revoked_boxes() < MIN_COPY_COUNT {
+                let ids = Vec::from_iter(peers.lock().keys().copied());
+                for id in ids {
+                    if self.mesh.is_revoked(&id) && !self.is_in_revoked_set(&id) {
+                        peers.lock().remove(&id);
+                    }
+                }
+            }
             if peers.lock().is_empty() {
                 former_members.arrival.notified().await;
                 continue;
@@ -130,6 +141,17 @@ impl Gateway {
                 }
             }
         }
+    }
+
+    /// Whether `id` was in a quorum set whose members are all revoked.
+    fn is_in_revoked_set(&self, id: &NodeId) -> bool {
+        let log = self.mesh.log();
+        let key = Key::Quorum(log.zone());
+        let entries = log.read(|register| register.list_entries(&key).to_vec());
+        entries.iter().any(|entry| {
+            matches!(&entry.body().value, Value::Members { members, .. }
+                if members.contains(id) && members.iter().all(|id| self.mesh.is_revoked(id)))
+        })
     }
 
     /// Returns the digest of the inventory of `peer` once this box has all edits in it.

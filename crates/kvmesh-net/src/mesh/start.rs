@@ -80,7 +80,13 @@ impl Mesh {
         mesh.inner.start_tasks();
         mesh.gateway().start(platform);
         let former_members = mesh.lock_state().former_members.clone();
-        platform.spawn((mesh.gateway()).pull_from_former_members(former_members, platform.clone()));
+        let source = mesh.clone();
+        let count_revoked_boxes = move || source.lock_state().records.iter_revoked_ids().count();
+        platform.spawn((mesh.gateway()).pull_from_former_members(
+            former_members,
+            count_revoked_boxes,
+            platform.clone(),
+        ));
         let key_source = mesh.clone();
         let collect_former_keys = Arc::new(move || key_source.collect_former_keys());
         mesh.log().refresh_members();

@@ -12,7 +12,6 @@ use kvmesh_control::record_sync::RecordSync;
 use kvmesh_core::budget::BudgetLimit;
 use kvmesh_core::digest::Fingerprint;
 use kvmesh_core::identity::{NodeId, PublicKey};
-use kvmesh_log::quorum::MIN_COPY_COUNT;
 use kvmesh_log::sync::Offer;
 use kvmesh_platform::rate_limiter::RateLimiter;
 use kvmesh_platform::timing::{add_jitter, advance_deadline};
@@ -498,13 +497,9 @@ impl State {
         (&mut self.reconciler, input)
     }
 
-    /// Whether `peer` is a former member that may have confirmed an edit without any member.
+    /// Whether `peer` is a former member. The gateway also checks that it can have had a quorum.
     pub fn may_have_unshared_edits(&self, peer: &NodeId) -> bool {
-        match self.records.is_revoked(peer) {
-            // Fewer need a member or an expelled box for that.
-            true => self.records.iter_revoked_ids().count() >= MIN_COPY_COUNT,
-            false => self.excluded_peers.contains(peer),
-        }
+        self.records.is_revoked(peer) || self.excluded_peers.contains(peer)
     }
 
     pub fn is_catching_up(&self) -> bool {

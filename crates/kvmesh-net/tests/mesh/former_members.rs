@@ -78,6 +78,39 @@ fn former_members_at_a_join_address_need_not_list_any_member() {
     }
 }
 
+/// Bug L1050. Their cards list no third box, so two copies confirm the edit.
+#[test]
+fn edit_that_a_revoked_set_of_two_has_confirmed_reaches_the_members() {
+    run_with_seeds(async |seed| {
+        let config = LinkConfig {
+            seed,
+            ..LinkConfig::flat(5)
+        };
+        let mut cluster = Cluster::start(config, 2).await;
+        cluster.publish_template(0, "old").await.unwrap();
+        sleep_seconds(30).await;
+        let backups = [0, 1].map(|index| cluster.network.get_disk(index).copy_files(""));
+        cluster.start_boxes(&[2, 3, 4]).await;
+        sleep_seconds(60).await;
+        cluster.kill_boxes(&[0, 1]);
+        let recovery = cluster.operator.recover_quorum(&cluster.meshes[2]);
+        recovery.await.unwrap();
+        for (index, backup) in backups.into_iter().enumerate() {
+            cluster.revoke_box(2, index).await;
+            let disk = cluster.network.get_disk(index);
+            disk.delete_files("");
+            for (path, content) in backup {
+                disk.set_file(&path, content);
+            }
+        }
+        (cluster.network).apply_fault(&LinkFault::Partition(vec![0, 1]));
+        cluster.start_boxes(&[0, 1]).await;
+        cluster.publish_template(0, "new").await.unwrap();
+        cluster.network.apply_fault(&LinkFault::Heal);
+        (cluster.wait_until(2..5, 90, |mesh| has_template_text(mesh, "new"))).await;
+    });
+}
+
 #[test]
 fn former_members_get_no_entry_and_change_no_membership() {
     run_with_seeds(async |seed| {
