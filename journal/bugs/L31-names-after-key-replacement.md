@@ -31,7 +31,10 @@ Take an author whose card has a name, and one member that publishes the hash of 
 2. No withdrawal exists, and the member lies.
 
 The hash needs no key, so the author's inputs are equal. It must not publish in 1, because a published text cannot be recalled, and so it does not in 2. The text stays on its box, and `template name` publishes it under the same name.
-This holds only while cards that enrolled with 0.8.0 count. Later enrolments could keep the signed withdrawals and serve them as proofs, but a liar would then claim to be of 0.8.0. That was not built.
-The expected failure is `known_issue_name_returns_although_a_member_claims_its_withdrawal`.
+That is a proof only for a former mesh with a box of 0.8.0.
+
+**A fix is left to try** for every other mesh. An enrolment keeps the signed withdrawals and removals among its copies, and an author obeys a bare hash only from the successor of a box that its own card lists with 0.8.0, or does not list.
+A liar cannot choose what the author's card says. A box that the card does not list may have joined after a backup, so it would still need no proof, but must show a former ID that the other copies list.
+The expected failure, `known_issue_name_returns_although_a_member_claims_its_withdrawal`, has only upgraded boxes that the author lists, so it is this case, and not that of the proof.
 
 A name whose box never returns is [exported on every box](L922-dead-box-name-lost-after-key-change.md), and not signed again: only an author can withdraw a name, so a box that signed it by itself would publish a text in its resident's name without consent.

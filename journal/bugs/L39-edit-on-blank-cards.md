@@ -48,6 +48,7 @@ Take the building's last edit A, with the time 200, and the blank cards' edit C,
 1. Both clocks are right. A is the later edit, and must be in effect.
 2. C was made later, on a computer whose clock is behind. C must be in effect.
 
-Both histories sign the same bytes. Boxes have no battery-backed clock, and can be off for any time between an edit and the merge, so their uptimes order nothing. The merge therefore has equal inputs, and one history gets the earlier edit.
+Both histories sign the same bytes. Boxes have no battery-backed clock, and can be off for any time between an edit and the merge, so their uptimes need not order the edits. The merge then has equal inputs, and one history gets the earlier edit.
+That excludes a complete fix. Boxes that have run since the edits could order them, but boxes without that evidence, and all of 0.8.0, would put the other text into effect.
 Raising a computer's time to the latest that it has seen does not help, because this one has seen none. Refusing C is [impossible too](L45-copied-key-skips-guard.md). C stays stored and flagged, and `rollback --to` puts it into effect.
 The expected failure is `known_issue_edit_on_blank_cards_is_in_effect_although_its_clock_is_behind`.

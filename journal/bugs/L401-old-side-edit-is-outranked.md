@@ -8,7 +8,7 @@
 2. C is published in the afternoon. C must be in effect.
 
 A record of 0.7.0 has a version and no time, so C is the same version 2 in both. The sides exchange no packet until an old box is upgraded, and a box has no battery-backed clock that could date its file.
-So all later inputs are equal, and one history gets the earlier edit. Neither edit can be refused: the released program confirms C, and the new side cannot tell old boxes from boxes that are off.
+So the boxes' inputs are equal, and one history gets the earlier edit. The times of the files beside the second computer's key can date C, but that computer need never return. Neither edit can be refused: the released program confirms C, and the new side cannot tell old boxes from boxes that are off.
 
 | Rule | It fails when |
 | --- | --- |

@@ -34,8 +34,12 @@ Take the revocation of the box X, whose command is killed after its first step, 
 1. X had the naming confirmed before the revocation, on a write quorum without M or the operator's box. This is the first attempt's loss, so M must keep it.
 2. X signed it after the revocation, with the same bytes: its time and version are X's own choice.
 
-M's inputs are equal, so it keeps the naming in 2 as well. Only a read of the quorum after the revocation's confirmation tells them apart, and that is the second step. A box cannot take it over:
-boxes read at different times, so they would keep different names, and none can sign a list that binds the others. Signatures of the confirming quorum in each naming would work, but no existing name has them, and 0.8.0 refuses such an entry.
-Ending all names in the first step, and restoring them in the second, turns the same interruption into a loss.
+M's inputs are equal, so it keeps the naming in 2 as well. Only a read of the quorum after the revocation's confirmation tells them apart, and that is the second step.
+Boxes that each took it would read at different times, and keep different names. Ending all names in the first step, and restoring them in the second, turns the same interruption into a loss.
+
+That proves only that M cannot decide before such a read, and not that the read needs the operator's computer. **Two fixes are left to try** in a zone without a box of 0.8.0, which refuses both entries:
+
+- The open list names the command's box, which may sign the final list once. It finishes an interrupted command, so further names end with its next read.
+- Each new naming carries the signatures of its confirming quorum, and an open list keeps no later naming without them.
 
 Nothing is lost: the command exits with 3 if it can, repeating it closes the list, and `template remove` ends such a name. The expected failure is `known_issue_interrupted_revocation_admits_no_further_name`.

@@ -12,7 +12,7 @@ A box without a set is not current either, so nothing is promised before the fir
 | Confirm on all listed boxes but one | A box on an old card, or in a mesh that is still forming, lists too few. Among 600 boxes, some are always off |
 | Require all listed boxes but two for the first set | The same, and it would block the operator's first command |
 
-**Cost.** Until the first closure, change or `quorum update`, a building of any size reports names as unconfirmed, as one of two boxes already did. The guide's installation ends with a closure. `kvmesh-lab up` names no set.
+**Cost.** Until the first closure, change or `quorum update`, a building of any size reports names as unconfirmed, as one of two boxes already did. The guide's installation ends with a closure. So does `kvmesh-lab up`.
 
 **Limit.** A box of 0.8.0 still confirms without a set, and so did every box before its upgrade.
 
