@@ -8,6 +8,6 @@
 A started box queues summaries until its gate opens, or for 10 s after its mesh has loaded. No member answers a revoked box, and its flash took 126 ms per operation, so it applied all three at the same instant, 11.2 s after its start.
 The trace has no send times. They follow from the pause, and from the transport's refusal of every summary to a box whose revocation it has.
 
-**Fix.** The first summaries that the revoked node applies after a start are excused if their sender got the revocation after that start. Later ones, and lookups, are checked as before.
+**Fix.** The first summaries that the revoked node applies within 60 s of a start are excused if their sender got the revocation after that start. Later ones, and lookups, are checked as before.
 
 **Test.** `first_summary_of_a_started_node_is_excused_only_if_its_sender_was_uninformed_since`.

@@ -9,6 +9,9 @@ use super::Findings;
 use crate::checker::{Intervals, MAX_PACKET_DELAY_S, Timeline, subtract_periods};
 use crate::evidence::{Evidence, Timed};
 
+/// Covers a start on slow flash, and the 10 s after which its gate times out.
+const MAX_QUEUE_DELAY_S: f64 = 60.0;
+
 pub struct ContactChecker<'a> {
     pub evidence: &'a Evidence,
     pub timeline: &'a Timeline,
@@ -65,7 +68,9 @@ impl ContactChecker<'_> {
                     .iter()
                     .filter(is_summary);
                 let first = summaries.find(|other| other.time_s >= stop.end);
-                stop.end < time_s && first.is_some_and(|first| first.time_s == event.time_s)
+                stop.end < time_s
+                    && event.time_s < stop.end + MAX_QUEUE_DELAY_S
+                    && first.is_some_and(|first| first.time_s == event.time_s)
             })
     }
 
@@ -216,6 +221,7 @@ mod tests {
         };
         assert_eq!(check_history(faults(), &[112.0], 0, 100.1), 0);
         assert_eq!(check_history(faults(), &[112.0], 0, 99.9), 1);
+        assert_eq!(check_history(faults(), &[200.0], 0, 100.1), 1);
         assert_eq!(check_history(faults(), &[112.0, 112.1], 0, 100.1), 1);
     }
 
