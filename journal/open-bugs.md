@@ -45,7 +45,8 @@ The figures are those of 0.8.0, and were not measured again.
 | S49 | Remainder. The default swap of Raspberry Pi OS writes prompts to the card unencrypted. The package does not prevent it, and `doctor` only warns |
 | S20 | Remainder. A polled box whose ledger file is lost answers an expired operator's link once more, and a dishonest viewing box can postpone a link's 12 hours |
 | S419 | Any member can pause a rollout with a false failure report, which also delays a corrected model |
-| P640 | An edit of the house text, after which the operator republishes the templates that extend it (141 publications in four minutes), takes 38 % of the busiest channel and 3,171 packets/s among 600 boxes. The p99 excess is 9.5 s |
+| P640 | Remainder. After an edit of the house text, the 140 republications [wait for their slots](publication-pacing.md), for over an hour, and 600 boxes send up to 270 packets/s instead of 3,171. The p99 excess was 9.5 s, and was not measured again |
+| P990 | An import through eight boxes at once can reach 271 packets/s among 600 boxes, against the promised 250 ([the likely cause](publication-pacing.md#what-remains)) |
 | P641 | The fuzz seeds 1098 and 3003 have catalogs up to 4.7 s late. So do four of the project's own large cases, which its README calls passing or timing-dependent |
 | P420 | On the last fuzzed build, 8 of 20 seeds with 600 boxes fail under 802.11s, and 4 of 40 with free routes. Catalogs take up to 124 s, and 181 s on an earlier build, against the promised 30 s. None was traced, and they are assigned to known issues only by symptom |
 | P421 | With free routes and 600 boxes, catalogs were 17 to 24 s late within a new partition, and 0.1 s late in a one-way partition. Untraced |

@@ -18,6 +18,8 @@ A temporary patch counted datagrams by message type. 600 boxes, 30 templates 35 
 | Signature requests | 0.15 | 0.1 | 0 |
 | Sum | 13.6 | 8.4 | 5.2 |
 
+The rows of the first two columns are rounded from totals of different runs.
+
 The periodic comparisons take 55 packets/s, and the summaries of the copies that boxes compute 10 to 35.
 
 ## The least an import needs
@@ -63,3 +65,29 @@ None of these was built.
 - **One entry in eight took every link,** to repair the tree. Two such floods in one window add 18 packets/s. Each pruned link now carries one entry in 32.
 - **I took the texts for the cost of a site.** In three zones of 120, the command's streams were 1,130 packets per template. With differences they are 790 in three zones of 220.
 - **A fixed rate** exceeded the limit beside other work: the history of `edit-and-republish`, which imports 140 templates into a new building, had 256 to 287 packets/s for 70 minutes. Hence the dependence on the advertisements.
+- **I expected background work to yield.** It keeps 30 % of its budget, and one window of seed 11 had 251 packets/s. Its budget is now halved during an import.
+
+## Results
+
+The final rate is 140 packets/s. A limit in brackets is 250 packets/s per 600 boxes. Runs that were stopped have only the temporary patch's fixed windows, which omit about 3 packets/s, and no verdict of the checker.
+
+| Case | Duration | Maximum | Domain (%) | Violations |
+| --- | --- | --- | --- | --- |
+| 600 boxes, 400 templates through one box, seed 11, stopped after about 7,500 s | | 193 to 236 (250) | | |
+| 600 boxes, 50 templates through eight boxes, seed 12 | 1,890 s | **271** (250) | 3.3 | 0 |
+| 3 zones of 500, 16 templates through eight boxes, seed 7 | | 592 (625) | 4.9 | 0 |
+| `edit-and-republish`, seed 201, before the halving, stopped about 4,500 s after the edit | | 194 to **270** (250) | | |
+| Its history, which imports 140 templates into a new building | | Up to **274** (250) | | |
+| 120 boxes on `flat`, 30 templates, at 150 packets/s | | 125 | 1.3 | 0 |
+
+At 38 s per template, 400 take 15,100 s: 2.1 times the 7,350 s beside the summaries, and 2.4 times the 6,400 s without them. 200 boxes without nodes had an edit on every box 2.5 s after its command began, in the middle of an import.
+
+## What remains
+
+- **P990.** With eight publishing boxes, the log's packets vary from 110 to 161 a second between windows, against 124 to 143 with one. My guess, not traced: the schedulers' clocks drift apart over a backlog, and the two that respond first change. Waiting for all three, or for one leader, should remove it.
+- **The gap to the least** is a push and a request per box, and their repetitions. Chunks that follow a push unasked would save about one packet of 8.4.
+- **Small zones** each give background work a whole mesh's budget, so three zones of 220 sent 329 packets/s together, and 110 each.
+- **`flat`** is paced as one collision domain, which is five times as slow as the simulator's 3.8 MB/s would allow.
+- **Not paced:** the command of 0.8.0, a new or reconnected zone's catch-up, and a computer that restores its replica.
+- **P423 is not a publication's traffic.** A model switch of 600 boxes without prompts has a maximum of 379. The new fingerprints' records take about 85 packets/s, neighbor searches 40, and in the first window the file's messages 90.
+- **P7** is summaries and signature requests after one edit, which no pacing of commands changes. `house-update`, seed 101, had 238 on an early build. `edits-300` was not run.
