@@ -23,6 +23,8 @@ const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 pub struct CallProgress {
     /// At least 1.
     pub attempt_count: u32,
+    /// Omits the attempts that the pacing of first contacts has dropped, which are no evidence of loss.
+    pub sent_count: u32,
     /// Since the first attempt, without pauses of this process.
     pub total_wait: Duration,
 }
@@ -93,14 +95,12 @@ impl Transport {
         let pace_attempt =
             async || priority == Priority::Immediate || self.pace_first_contact(peer).await;
         let mut may_send = pace_attempt().await;
-        // An attempt that the pacing drops is no evidence of loss.
-        let mut sent_count = 0;
         let mut attempts = FuturesUnordered::new();
         let mut progress = CallProgress::default();
         loop {
             progress.attempt_count += 1;
-            sent_count += u32::from(may_send);
-            attempts.extend(may_send.then(|| send_attempt(sent_count)));
+            progress.sent_count += u32::from(may_send);
+            attempts.extend(may_send.then(|| send_attempt(progress.sent_count)));
             let mut responses = (&mut attempts).filter_map(std::future::ready);
             let wait_for_retry = async {
                 let step = self

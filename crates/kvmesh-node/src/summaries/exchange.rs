@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -35,6 +35,9 @@ const MAX_UNSHARED_RETRY_FACTOR: f64 = 1.5;
 /// For this long after a start or a pause, no interval is longer than the first. The box knows
 /// nothing of its paths' loss yet, and its first attempts begin up to 11 s into the deadline.
 const START_PERIOD: Duration = Duration::from_secs(30);
+/// A starting box may send to a peer that it has not heard only in short admissions, whose packets
+/// share one path discovery. It sends the attempts of the time until the next admission in advance.
+const ADVANCE_ATTEMPT_COUNT: u32 = 10;
 /// The base intervals, which the retry factor divides.
 const INITIAL_ATTEMPT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_ATTEMPT_INTERVAL: Duration = Duration::from_millis(4500);
@@ -135,7 +138,11 @@ impl Requester {
     async fn send_part(&self, peer: NodeId, payload: &[u8], permit: SendPermit) -> Option<Bytes> {
         let _registration = PartRegistration::new(&self.part_count);
         let max_copy_count = self.neighbors.get_max_copy_count(&peer);
-        let choose_step = |progress| self.choose_step(&peer, progress);
+        let is_paced = AtomicBool::new(self.transport.needs_pacing(&peer));
+        let choose_step = |progress| {
+            is_paced.fetch_or(self.transport.needs_pacing(&peer), Ordering::Relaxed);
+            self.choose_step(&peer, progress, is_paced.load(Ordering::Relaxed))
+        };
         let response = (self.transport)
             .call_with_copies(
                 peer,
@@ -161,7 +168,7 @@ impl Requester {
         Some(response.payload)
     }
 
-    fn choose_step(&self, peer: &NodeId, progress: CallProgress) -> RetryStep {
+    fn choose_step(&self, peer: &NodeId, progress: CallProgress, is_paced: bool) -> RetryStep {
         let contact_period = PART_TIMEOUT.min(progress.total_wait + CONTACT_LEAD_TIME);
         let status = self.transport.peers().get_status(peer);
         let is_running = status.is_running(contact_period);
@@ -182,6 +189,13 @@ impl Requester {
             && !self.transport.peers().has_outbound_failure();
         if self.neighbors.is_box_isolated() && !has_timed_out && !may_be_loss {
             return RetryStep::RetryAfter(ISOLATED_ATTEMPT_INTERVAL);
+        }
+        let due_count = (progress.total_wait).div_duration_f64(INITIAL_ATTEMPT_INTERVAL) as u32;
+        if is_paced
+            && progress.attempt_count > 1
+            && progress.sent_count < due_count + ADVANCE_ATTEMPT_COUNT
+        {
+            return RetryStep::RetryAfter(MIN_ATTEMPT_INTERVAL);
         }
         let retry_factor = self.neighbors.get_retry_factor(peer, is_running);
         let part_count = self.part_count.load(Ordering::Relaxed);

@@ -244,3 +244,30 @@ fn path_discovery_is_paced_after_an_outage_of_all_radios() {
         assert!(floods_per_s < 90, "too many floods: {floods_per_s}/s");
     });
 }
+
+/// The pacing of first contacts left six attempts within the deadline (P641).
+#[test]
+fn starting_box_gets_the_summary_of_a_neighbor_that_misses_its_first_ten_packets() {
+    run_simulation(async {
+        let mut cluster = start_cluster().await;
+        sleep_seconds(120).await;
+        // One slow response suffices for the pacing.
+        cluster
+            .network
+            .set_delivery_faults(kvmesh_sim::DeliveryFaults {
+                duplicate_share: 0.0,
+                reorder_share: 0.1,
+                max_delay: Duration::from_millis(200),
+            });
+        let (index, farthest) = (5, *cluster.list_neighbors(5).last().unwrap());
+        let packet_count = std::sync::atomic::AtomicU32::new(0);
+        cluster.network.set_packet_filter(move |packet| {
+            (packet.source, packet.destination) != (index, farthest)
+                || packet_count.fetch_add(1, std::sync::atomic::Ordering::Relaxed) >= 10
+        });
+        cluster.start_nodes([index]).await;
+        let key = cluster.nodes[farthest].store.list_blocks()[0].id.key;
+        let is_listed = || cluster.is_in_catalog(index, farthest, &key);
+        cluster.wait_until(PROMISED_DELAY_S, is_listed).await;
+    });
+}
