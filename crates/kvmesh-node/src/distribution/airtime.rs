@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::path::LANDMARK_COUNT;
-use kvmesh_net::neighbors::{NeighborConfig, Neighbors};
+use kvmesh_net::neighbors::{Neighbor, NeighborConfig, Neighbors};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -34,6 +34,8 @@ const DEGRADATION_FACTOR: f64 = 3.0;
 const MAX_YIELD_TIME: Duration = Duration::from_secs(30);
 /// Also bridges the gap between two transfers of one prompt.
 const YIELD_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// The deadline of the catalogs after a power cut.
+const CATALOG_RECOVERY_PERIOD: Duration = Duration::from_secs(60);
 /// Bounds the interval at a share near 0.
 const MAX_CHUNK_INTERVAL: Duration = Duration::from_secs(86_400);
 
@@ -155,6 +157,21 @@ impl AirtimeBudget {
     pub async fn yield_to_prompts(&self) {
         let deadline = Instant::now() + MAX_YIELD_TIME;
         while self.is_transferring_blocks() && Instant::now() < deadline {
+            sleep(YIELD_POLL_INTERVAL).await;
+        }
+    }
+
+    /// After a power cut no box has a debt or a measured chunk, so all would download at once. On slow
+    /// links, that starves the relays of the first summaries. See journal/bugs/P267-rollout-delays-catalogs-on-slow-links.md.
+    pub async fn yield_to_first_summaries(&self) {
+        let Some(peers) = &self.env.peers else {
+            return;
+        };
+        let is_waiting =
+            |peer: &Neighbor| peer.is_reachable && peers.summaries.needs_exchange(&peer.id);
+        while peers.mesh.transport().get_running_time() < CATALOG_RECOVERY_PERIOD
+            && peers.neighbors.get_neighbors().iter().any(is_waiting)
+        {
             sleep(YIELD_POLL_INTERVAL).await;
         }
     }

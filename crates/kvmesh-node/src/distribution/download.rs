@@ -235,6 +235,7 @@ impl Downloader {
         let budget = &sources.distributor.budget;
         let _guard = budget.request_lock.lock().await;
         sleep(budget.get_debt(airtime_share)).await;
+        budget.yield_to_first_summaries().await;
         let interval = (budget.estimate_chunk_interval(airtime_share)).unwrap_or_default();
         // A source that keeps this box's pace gets the chunk within one interval.
         let deadline = Instant::now() + interval + MIN_SOURCE_TIMEOUT;

@@ -83,6 +83,11 @@ impl Summaries {
         self.state.lock().catalog.rank_summaries(neighbor_rates)
     }
 
+    /// Whether `neighbor` lacks this box's summary, or has yet to answer an exchange.
+    pub fn needs_exchange(&self, neighbor: &NodeId) -> bool {
+        self.state.lock().needs_exchange(neighbor)
+    }
+
     /// Increases whenever a neighbor's summary changes.
     pub fn get_change_count(&self) -> u64 {
         self.state.lock().catalog.change_count()

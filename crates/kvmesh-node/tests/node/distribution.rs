@@ -525,3 +525,23 @@ fn log_that_has_lost_an_entry_deletes_no_download_until_it_is_current() {
         assert_eq!(disk.get_file(&path), None);
     });
 }
+
+/// After a power cut, the chunks of all boxes starved the relays of the summaries (P267).
+#[test]
+fn restarted_box_downloads_no_chunk_before_its_first_summaries_are_exchanged() {
+    run_simulation(async {
+        let mut mesh = TestMesh::start(3, Settings::default()).await;
+        let file = TestFile::new(CHUNK_BYTES);
+        file.require(&mesh, 0, DEFAULT_AIRTIME_SHARE);
+        (mesh.nodes[0].files().add_content(&file.content).await).unwrap();
+        let summary_label = kvmesh_net::transport::Service::Summaries as u8;
+        (mesh.network).set_packet_filter(move |packet| packet.label != summary_label);
+        mesh.restart_node(1).await;
+        file.require(&mesh, 1, DEFAULT_AIRTIME_SHARE);
+        sleep_seconds(15).await;
+        assert_ne!(file.get_status(&mesh, 1).state, FileState::Complete);
+        mesh.network.set_packet_filter(|_| true);
+        sleep_seconds(15).await;
+        assert_eq!(file.get_status(&mesh, 1).state, FileState::Complete);
+    });
+}
