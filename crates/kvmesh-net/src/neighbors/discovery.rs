@@ -106,6 +106,7 @@ impl Discovery {
     }
 
     /// One end of each pair measures, and tells the other. No block comes from another fingerprint.
+    /// The trains of a long path would cost several channels, and rarely agree.
     fn choose_unmeasured_neighbor(&self) -> Option<NodeId> {
         let local_id = self.service.mesh.local_id();
         let config = &self.service.config;
@@ -121,6 +122,7 @@ impl Discovery {
                 && table.peers[id].has_same_fingerprint
                 && is_responsible(id)
                 && !self.attempted_neighbors.contains(id)
+                && !table.is_distant(id, config.neighbor_count)
         })
     }
 

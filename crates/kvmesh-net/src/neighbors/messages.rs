@@ -15,7 +15,7 @@ pub const MAX_LISTED_PEERS: usize = 24;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
-    /// Answered with an empty payload, if it is a request.
+    /// Answered with a [`ProbeResponse`], if it is a request. 0.8.0 answers with an empty payload.
     Probe {
         padding: Vec<u8>,
     },
@@ -66,6 +66,13 @@ pub struct PeerList {
     pub peers: Vec<(IdPrefix, u32)>,
     /// Whether the sender lists the requester as a neighbor.
     pub is_neighbor: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ProbeResponse {
+    /// Whether the sender lists the requester as a neighbor.
+    pub is_neighbor: bool,
+    pub has_free_slot: bool,
 }
 
 /// A replay of the others would restore an earlier relation or position.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use kvmesh_core::identity::NodeId;
 use tokio::time::Instant;
 
-use super::messages::{Message, encode};
+use super::messages::{Message, ProbeResponse, decode, encode};
 use super::pacing::Pacer;
 use super::service::NeighborService;
 use super::table::{Measurement, TRAIN_LENGTH};
@@ -36,6 +36,8 @@ pub const NO_BOUND: u32 = 0;
 pub struct Prober {
     service: Arc<NeighborService>,
     pub pacer: Pacer,
+    /// Of the last probe.
+    pub last_response: Option<ProbeResponse>,
 }
 
 /// Whether two ascending round trips differ by no more than timer and scheduling noise.
@@ -53,6 +55,7 @@ impl Prober {
         Self {
             pacer: Pacer::new(service.clone()),
             service,
+            last_response: None,
         }
     }
 
@@ -147,7 +150,7 @@ impl Prober {
 
     /// Sends `train_length` probes of `size_bytes` back to back. Only the last is answered.
     async fn time_train(
-        &self,
+        &mut self,
         peer: NodeId,
         train_length: u32,
         size_bytes: usize,
@@ -160,7 +163,15 @@ impl Prober {
             transport.send(peer, Service::Neighbors, &payload);
         }
         let call = transport.call(peer, Service::Neighbors, &payload, 1, timeout);
-        call.await.ok()?;
+        let response = call.await.ok();
+        self.last_response = response.as_deref().and_then(decode);
+        // The search of a small mesh reads every member's list, which tells the same.
+        if (self.last_response.as_ref()).is_some_and(|response| response.is_neighbor)
+            && !self.service.is_small_mesh()
+        {
+            self.service.confirm_neighbor(&peer);
+        }
+        response?;
         start_time.elapsed().as_micros().try_into().ok()
     }
 }

@@ -3,8 +3,12 @@
 //! A random sample yields a few members that are fairly near. From there the search is best-first:
 //! a peer's list bounds the distance to each entry by the sum of the two legs, and the entry with
 //! the lowest bound is measured next.
+//!
+//! A box that has lost its state measures only until it meets a former neighbor. It then finds the
+//! others with small probes, and gets their measurements.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use kvmesh_core::identity::NodeId;
@@ -13,7 +17,7 @@ use rand::seq::SliceRandom;
 use super::messages::{IdPrefix, MAX_LISTED_PEERS, Message, PeerList, decode, get_id_prefix};
 use super::probe::{ANY_SAMPLE, NO_BOUND, Prober};
 use super::service::NeighborService;
-use super::table::Measurement;
+use super::table::{Measurement, compute_min_neighbor_count, compute_reserve_count};
 
 /// Members ranked with small probes, and how many of the nearest are then measured.
 const SAMPLE_SIZE: usize = 12;
@@ -32,6 +36,12 @@ const MAX_FINAL_IMPROVEMENT_COUNT: usize = 1;
 const MAX_LIST_RANK: usize = 6;
 /// A direct path is shorter than its two legs, so a sample just under the bound is suspect too.
 const BOUND_MARGIN_DIVISOR: u32 = 10;
+/// The lists of this many former neighbors name nearly all the others.
+const FORMER_NEIGHBOR_LIST_COUNT: usize = 4;
+/// After this many peers in a row that are no former neighbors, few remain. After a mass wipe few
+/// exist, so each one that is found allows only some of those probes.
+const MAX_MISS_COUNT: usize = 12;
+const MISSES_PER_FORMER_NEIGHBOR: usize = 4;
 
 struct Search<'a> {
     service: &'a Arc<NeighborService>,
@@ -47,6 +57,7 @@ struct Search<'a> {
     /// The probe time of a typical member. Where all boxes share one radio cell, no bound is
     /// lower, and following lists would only send every box to the same few peers.
     typical_probe_us: u32,
+    has_sought_former_neighbors: bool,
 }
 
 /// Adds measurements to the peer table.
@@ -69,12 +80,12 @@ pub async fn search_peers(service: &Arc<NeighborService>, prober: &mut Prober) {
         probed_peers: BTreeSet::new(),
         silent_peers: BTreeSet::new(),
         typical_probe_us: u32::MAX,
+        has_sought_former_neighbors: false,
     };
     if search.random_members.len() <= max_exhaustive_count {
         search.measure_all_members().await;
-    } else {
-        search.measure_seeds().await;
-        search.run_rounds().await;
+    } else if search.measure_seeds().await.is_continue() {
+        let _ = search.run_rounds().await;
     }
 }
 
@@ -88,29 +99,29 @@ impl Search<'_> {
         }
     }
 
-    async fn measure_seeds(&mut self) {
+    async fn measure_seeds(&mut self) -> ControlFlow<()> {
         let transport = self.service.mesh.transport().clone();
         // Round trips are comparable only if all include a handshake.
-        let members = self
-            .random_members
-            .iter()
-            .rev()
-            .filter(|id| !transport.has_session(id));
+        let members =
+            (self.random_members.clone().into_iter().rev()).filter(|id| !transport.has_session(id));
         let mut sample = Vec::new();
         for id in members.take(SAMPLE_SIZE) {
-            let round_trip_us = self.prober.time_small_probe(*id, 0).await;
-            sample.extend(round_trip_us.map(|round_trip_us| (round_trip_us, *id)));
+            self.regain_neighbors().await?;
+            let round_trip_us = self.prober.time_small_probe(id, 0).await;
+            sample.extend(round_trip_us.map(|round_trip_us| (round_trip_us, id)));
         }
         sample.sort_unstable();
         if let Some((median_us, _)) = sample.get(sample.len() / 2) {
             self.typical_probe_us = median_us.saturating_add(median_us / 2);
         }
         for (_, id) in sample.into_iter().take(SEED_COUNT) {
+            self.regain_neighbors().await?;
             self.prober.measure_peer(id, ANY_SAMPLE).await;
         }
+        ControlFlow::Continue(())
     }
 
-    async fn run_rounds(&mut self) {
+    async fn run_rounds(&mut self) -> ControlFlow<()> {
         let neighbor_count = self.service.config.neighbor_count;
         for round in 1..=MAX_ROUND_COUNT {
             for id in self.list_nearest(LISTS_PER_ROUND) {
@@ -125,6 +136,7 @@ impl Search<'_> {
                 .compute_improvement_cost(neighbor_count);
             let mut improvement_count = 0;
             for _ in 0..neighbor_count.div_ceil(SLOTS_PER_ROUND_PROBE) {
+                self.regain_neighbors().await?;
                 let Some((id, bound_us)) = self.choose_candidate() else {
                     break;
                 };
@@ -144,12 +156,91 @@ impl Search<'_> {
                 && has_arrived
                 && improvement_count <= MAX_FINAL_IMPROVEMENT_COUNT
             {
-                return;
+                break;
             }
             if has_arrived && self.prober.pacer.is_probing_alone() {
                 self.propose_first_links().await;
             }
         }
+        ControlFlow::Continue(())
+    }
+
+    /// Acts once, after the first former neighbor has linked again. Breaks if enough others follow.
+    async fn regain_neighbors(&mut self) -> ControlFlow<()> {
+        if self.has_sought_former_neighbors || self.list_regained_neighbors().is_empty() {
+            return ControlFlow::Continue(());
+        }
+        self.has_sought_former_neighbors = true;
+        let open_peers = self.probe_listed_peers().await;
+        let neighbor_count = self.service.config.neighbor_count;
+        if self.list_regained_neighbors().len() < compute_min_neighbor_count(neighbor_count) {
+            return ControlFlow::Continue(());
+        }
+        // Among them are the former neighbors that have lost their state too. A few slots stay free
+        // for those in no list, which link again with their next summary update.
+        let used_count = self.service.state.lock().saved.table.neighbors.len();
+        let free_count =
+            neighbor_count.saturating_sub(used_count + compute_reserve_count(neighbor_count));
+        for (id, bound_us) in open_peers.into_iter().take(free_count) {
+            if self.needs_probe(&id, None) {
+                self.measure_candidate(id, bound_us).await;
+            }
+        }
+        ControlFlow::Break(())
+    }
+
+    /// Sends small probes to the peers in the lists of former neighbors, which makes further ones link
+    /// again. Returns the other peers that have a free slot, with their bounds.
+    async fn probe_listed_peers(&mut self) -> Vec<(NodeId, u32)> {
+        let (mut contacted_peers, mut open_peers) = (BTreeSet::new(), Vec::new());
+        let (mut read_peers, mut miss_count) = (BTreeSet::new(), 0);
+        let mut max_miss_count = MISSES_PER_FORMER_NEIGHBOR;
+        while miss_count < max_miss_count && self.has_free_slot() {
+            for id in (self.list_regained_neighbors().into_iter()).take(FORMER_NEIGHBOR_LIST_COUNT)
+            {
+                if read_peers.insert(id) {
+                    self.exchange_lists(id).await;
+                }
+            }
+            let is_known = |id: &NodeId| {
+                contacted_peers.contains(id)
+                    || self.probed_peers.contains(id)
+                    || self.service.state.lock().is_neighbor(id)
+            };
+            let candidates = (self.bounds_us.iter()).filter(|(id, _)| !is_known(id));
+            let Some((&id, &bound_us)) = candidates.min_by_key(|(_, bound_us)| **bound_us) else {
+                break;
+            };
+            contacted_peers.insert(id);
+            if self.prober.time_small_probe(id, 0).await.is_none() {
+                self.prober.time_small_probe(id, 1).await;
+            }
+            miss_count += 1;
+            match &self.prober.last_response {
+                Some(response) if response.is_neighbor => {
+                    miss_count = 0;
+                    max_miss_count =
+                        MAX_MISS_COUNT.min(max_miss_count + MISSES_PER_FORMER_NEIGHBOR);
+                }
+                Some(response) if response.has_free_slot => open_peers.push((id, bound_us)),
+                _ => {}
+            }
+        }
+        open_peers
+    }
+
+    /// The former neighbors that have linked again, nearest first.
+    fn list_regained_neighbors(&self) -> Vec<NodeId> {
+        let state = self.service.state.lock();
+        let table = &state.saved.table;
+        let mut ids =
+            Vec::from_iter((state.former_neighbors.intersection(&table.neighbors)).copied());
+        ids.sort_by_key(|id| table.peers[id].measurement.probe_us);
+        ids
+    }
+
+    fn has_free_slot(&self) -> bool {
+        self.service.state.lock().saved.table.neighbors.len() < self.service.config.neighbor_count
     }
 
     /// Gives an isolated box neighbors before its search ends. Later rounds rarely displace the
@@ -229,7 +320,7 @@ impl Search<'_> {
                 *bound_us = measurement.probe_us.saturating_add(probe_us).min(*bound_us);
             }
         }
-        // A box that lost its state regains its former neighbors as soon as it meets them.
+        // The probes of a former neighbor of 0.8.0 do not show that it is one.
         if list.is_neighbor && !service.state.lock().is_neighbor(&peer) {
             service.propose_link(peer, false).await;
         }

@@ -10,7 +10,6 @@ use super::pacing::wait_for_stable_members;
 use super::probe::Prober;
 use super::search::search_peers;
 use super::service::NeighborService;
-use super::table::compute_min_neighbor_count;
 
 /// A joining box finds its own neighbors, so others search again only after this much growth.
 const SEARCH_GROWTH_RATIO: f64 = 1.25;
@@ -58,11 +57,13 @@ impl SearchSchedule {
             && !self.has_grown(member_count)
             && self.list_minority_peers().is_some();
         self.is_first_attempt = false;
-        if !has_only_changed_model && !self.has_regained_neighbors() {
+        if !has_only_changed_model {
             search_peers(&self.service, prober).await;
             self.is_first_attempt = !is_retry;
         }
-        let saved = &mut self.service.state.lock().saved;
+        let state = &mut *self.service.state.lock();
+        state.former_neighbors.clear();
+        let saved = &mut state.saved;
         saved.searched_member_count = member_count;
         saved.searched_fingerprint = fingerprint;
         for peer in saved.table.peers.values_mut() {
@@ -114,17 +115,6 @@ impl SearchSchedule {
     fn has_changed_model(&self) -> bool {
         let fingerprint = self.service.get_local_fingerprint();
         fingerprint != self.service.state.lock().saved.searched_fingerprint
-    }
-
-    /// Whether this box lost its state, and enough former neighbors have linked again to do without
-    /// a search. The others return with their next summary update.
-    fn has_regained_neighbors(&self) -> bool {
-        let is_large_mesh = self.is_large_mesh();
-        let mut state = self.service.state.lock();
-        let former_neighbors = std::mem::take(&mut state.former_neighbors);
-        let regained = former_neighbors.intersection(&state.saved.table.neighbors);
-        is_large_mesh
-            && regained.count() >= compute_min_neighbor_count(self.service.config.neighbor_count)
     }
 
     fn is_large_mesh(&self) -> bool {

@@ -6,7 +6,9 @@ use kvmesh_core::identity::NodeId;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::messages::{MAX_LISTED_PEERS, Message, PeerList, decode, encode, get_id_prefix};
+use super::messages::{
+    MAX_LISTED_PEERS, Message, PeerList, ProbeResponse, decode, encode, get_id_prefix,
+};
 use super::service::NeighborService;
 use crate::transport::{Datagram, MAX_DATAGRAM_DELAY};
 
@@ -36,6 +38,10 @@ impl NeighborService {
                 if !(is_lone_joiner && state.is_neighbor(&peer)) {
                     state.received_probes.record_probe();
                 }
+                return encode(&ProbeResponse {
+                    is_neighbor: state.is_neighbor(&peer),
+                    has_free_slot: state.saved.table.neighbors.len() < self.config.neighbor_count,
+                });
             }
             Message::Pong => self.state.lock().response_time = Some(Instant::now()),
             Message::ListPeers { measurement } => {

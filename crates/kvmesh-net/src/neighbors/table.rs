@@ -137,7 +137,7 @@ pub fn compute_max_neighbor_count(neighbor_count: usize) -> usize {
 
 /// The size of the reserve, and the number of neighbors with its own fingerprint that a box keeps
 /// at any distance.
-fn compute_reserve_count(neighbor_count: usize) -> usize {
+pub fn compute_reserve_count(neighbor_count: usize) -> usize {
     neighbor_count.div_ceil(8)
 }
 
@@ -190,6 +190,15 @@ impl PeerTable {
         costs.sort_by(f64::total_cmp);
         (costs.get(neighbor_count.saturating_sub(1)))
             .map_or(f64::INFINITY, |cost| cost * REPLACEMENT_COST_RATIO)
+    }
+
+    /// Whether `id` is too distant for a free slot, and a neighbor only by its fingerprint or a reserve slot.
+    pub fn is_distant(&self, id: &NodeId, neighbor_count: usize) -> bool {
+        let measurement = self.peers[id].measurement;
+        let max_near_us = f64::from(measurement.probe_us) / MAX_COST_RATIO;
+        let is_near = |peer: &&Peer| f64::from(peer.measurement.probe_us) < max_near_us;
+        measurement != Measurement::PLACEHOLDER
+            && self.peers.values().filter(is_near).count() >= neighbor_count.max(1)
     }
 
     /// The copies of each later attempt of a request to `id`, which need not be a neighbor.

@@ -429,3 +429,32 @@ fn damaged_block_leaves_the_catalogs_as_soon_as_a_restart_has_verified_the_cache
         }
     });
 }
+
+/// No neighbor has an update, so none contacts the wiped box by itself.
+#[test]
+fn wiped_box_gets_its_measurements_back_from_its_former_neighbors() {
+    run_simulation(async {
+        let mut cluster = Cluster::start(LinkConfig::building(100), 24).await;
+        let wiped_indexes = [11, 45, 78];
+        let (mut sent_bytes, mut missing_count) = (0, 0);
+        for index in wiped_indexes {
+            let former_neighbors = cluster.list_neighbors(index);
+            cluster.network.kill_node(index);
+            cluster.network.get_disk(index).delete_files("state/");
+            cluster.network.take_counters();
+            cluster.start_nodes([index]).await;
+            sleep_seconds(120).await;
+            sent_bytes += cluster.network.take_counters().nodes[index].sent[0].bytes;
+            let neighbors = cluster.list_neighbors(index);
+            missing_count += former_neighbors
+                .iter()
+                .filter(|id| !neighbors.contains(id))
+                .count();
+        }
+        let mean_bytes = sent_bytes / wiped_indexes.len() as u64;
+        println!("mean_bytes is {mean_bytes}, and missing_count is {missing_count}");
+        // A full search missed five of the first box's alone.
+        assert!(missing_count < 5);
+        assert!(mean_bytes < 50_000);
+    });
+}
