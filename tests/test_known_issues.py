@@ -35,7 +35,6 @@ CASES = {
     "H44": "simulator/staggered_power_cut.py",
     "S28": "simulator/slow_lossy_join.case.jsonl",
     "P7": "simulator/packet_limit.py",
-    "P267": "simulator/rollout_on_slow_links.case.jsonl",
     "P54": "../../crates/kvmesh-lab/tests/large_regressions/joining-boxes-resume-behind-slow-relays.case.jsonl",
     "P43": "simulator/slow_relay.case.jsonl",
 }

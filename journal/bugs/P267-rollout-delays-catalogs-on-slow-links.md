@@ -1,15 +1,16 @@
-# P267: A rollout delays catalogs on slow and lossy links
+# P267: A rollout delayed catalogs on slow and lossy links
 
-**Open.** Found by `kvmesh-lab fuzz --rollout --seeds 80398..80399`.
+**Found** by `kvmesh-lab fuzz --rollout --seeds 80398..80399`.
 
-**How it shows.** 11 of 43 boxes have links of 0.5 Mbps that lose 20 % of the packets, and a rollout may use 50 % of the airtime. After a power cut, some neighbors get no summary of box 1 in the 77 s until the next cut.
+**How it showed.** 11 of 43 boxes have links of 0.5 Mbps that lose 20 % of the packets, and a rollout may use 50 % of the airtime. After a power cut, some neighbors got no summary in the 77 s until the next cut. Files of up to 0.1 MB caused no delay.
 
-| The rollout's file (MB) | 0.01 | 0.02 | 0.05 | 0.1 | 1.5 | 1.9 | 2.0 | 2.5 |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| The catalogs' deadline | Kept | Kept | Kept | Kept | Missed | Missed | Missed | Missed |
+**Cause.** A restarted box has no debt, and charges a chunk by the probes of its links, which predate their degradation. So all boxes downloaded at once.
+A log of every frame showed 70 % or more of the airtime in use around the one relay between two wings, with chunks taking 23 to 87 %. Radios take turns by frames, so the relay sent 1 to 5 a second, and its queue took up to 40 s.
 
-The worst catalog takes 9 to 18 s with the small files.
+**Fix.** In the first minute after a start or a pause, a box downloads no chunk while a reachable neighbor lacks its summary. The catalogs of that power cut then took 20.6 s, and the worst of the run 25.6 s.
 
-**Cause.** The miss needs a large file. Which queue delays the summaries was not traced, and no fix was tried. It costs only cache misses.
+**Not changed.** On such links the rollout still exceeds its share, because a box takes a slow chunk for contention. Charging the real airtime would make those boxes' downloads about 15 times as long, by calculation.
 
-**Test.** `tests/known_issues/simulator/rollout_on_slow_links.case.jsonl`.
+**Cost.** A download resumes a few seconds later after a start, or up to a minute later if neighbors are off.
+
+**Tests.** `restarted_box_downloads_no_chunk_before_its_first_summaries_are_exchanged`, and the large case `rollout-on-slow-links`.
