@@ -152,6 +152,40 @@ Two causes were removed. Each cell is the domain at the peak, in one run of seed
 
 The p99 of `faults-default-cache` went from 1.60 to 1.66. Those builds also had the changes of the previous sections.
 
+### The neighbors' share
+
+A temporary patch logged every frame with its message type. Cells are percent of the busiest domain, in one run each at `6e0bb47a`.
+
+| Traffic | `faults-default-cache`, seed 201: peak | Worst five minutes | `wipes-90`, seed 1: worst five minutes |
+| --- | --- | --- | --- |
+| Comparisons and pings | 0.77 | 0.96 | 4.9 |
+| Offers and pulls of records | 0.59 | 1.77 | 1.6 |
+| Texts | 0.48 | 0.50 | 13.4 |
+| Batches and their tree | 0.35 | 0.35 | 0.3 |
+| The log and rendezvous calls | 0.34 | 0.46 | 1.9 |
+| Summaries | 0.60 | 1.18 | 0.5 |
+| Probes, lists and links | 0.52 | 1.52 | 10.2 |
+| All, with the rest | 3.81 | 7.12 | 34.3 |
+
+So neither target can be met by the summaries and the neighbors alone. Repetitions to boxes that are off were a wrong guess: the 40 running boxes with damaged blocks sent 30 % of the summaries' airtime, more than the 360 without a fault.
+
+- **A wiped box gets its measurements back.** The response to a probe says whether its sender lists the requester. After the first such neighbor, the box sends small probes to the peers in four former neighbors' lists.
+  Those that list it link again with their measurements. If a third of its slots fill, it measures only a few peers with free slots, and otherwise searches as before.
+- **No trains to distant neighbors.** Boxes with a rare fingerprint sent up to six over each long path. Their probe time now is the first estimate.
+
+"Short" workloads have the same faults, but only the house text, so that they simulate in a minute. Cells are the domain at the peak and in the worst five minutes, in one run each.
+
+| | Before | After |
+| --- | --- | --- |
+| Short `wipes-20`, seed 1 | 2.2; 5.4 | 1.7; 4.0 |
+| Short `faults-default-cache`, seed 1 | 2.9; 6.5 | 2.6; 5.3 |
+| Short `wipes-90`, seed 1 | 7.7; 20.5 | 7.9; 21.3 |
+| `faults-default-cache`, seed 201, with a first version | 3.8; 7.1 | 3.6; 6.7 |
+
+After `wipes-90`, hardly any box remembers a measurement, so the mesh forms again. One probe and one train for each pair are 43,000 packets, a third of what is sent, which alone would take about 3 %.
+Probing at half the rate would halve the 10 %, but leave boxes without neighbors for twice as long, and was not tried. Nor was a copy of the neighbors' file among the records, which would only evade this fault.
+Following every list in a mesh of several radio cells, instead of probing random members, gave 1.5; 3.5 and 7.4; 19.8 for the wipes. It changes every new mesh's search, whose quality was not measured, so it was not kept.
+
 ### No physical limit explains the rest
 
 I counted the least airtime: every box receives each needed byte once, over its fastest link, in full frames, with 24 % loss on the slow links. Only quorum reads cross 6.8 hops.

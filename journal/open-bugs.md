@@ -47,9 +47,8 @@ The figures are those of 0.8.0, and were not measured again.
 | S419 | Any member can pause a rollout with a false failure report, which also delays a corrected model |
 | P640 | Remainder. After an edit of the house text, the 140 republications [wait for their slots](publication-pacing.md), for over an hour, and 600 boxes send up to 270 packets/s instead of 3,171. The p99 excess was 9.5 s, and was not measured again |
 | P990 | An import through eight boxes at once can reach 271 packets/s among 600 boxes, against the promised 250 ([the likely cause](publication-pacing.md#what-remains)) |
-| P641 | The fuzz seeds 1098 and 3003 have catalogs up to 4.7 s late. So do four of the project's own large cases, which its README calls passing or timing-dependent |
+| P641 | The large case `sweeps-after-a-heal-fill-slow-links` has catalogs about 4 s late ([the trace](bugs/P641-late-catalogs-with-free-routes.md)) |
 | P420 | On the last fuzzed build, 8 of 20 seeds with 600 boxes fail under 802.11s, and 4 of 40 with free routes. Catalogs take up to 124 s, and 181 s on an earlier build, against the promised 30 s. None was traced, and they are assigned to known issues only by symptom |
-| P421 | With free routes and 600 boxes, catalogs were 17 to 24 s late within a new partition, and 0.1 s late in a one-way partition. Untraced |
 | P472 | Under the 802.11s model, 1,000 boxes need about 35 s to find their paths after an outage of all radios, and catalogs and quorum reads wait for that. It is listed as an exception instead of a known issue |
 | P423 | A rollout's model switch, without any fault, sent 469 control packets/s in its first five minutes. The limit of 250 has no exception for that, and P7's row names only edits |
 | P424 | Control traffic takes 12.1 % of the busiest collision domain with a fifth of the boxes failing, 21.8 % with an edit a minute, and 31.9 % after mass wipes, against the target of 10 % in any five minutes. It also delays the copies that would end the waits |

@@ -8,7 +8,7 @@
 
 **Rejected.** A new member record after a start without those files would reach every former neighbor, but also every other box. Twenty such records [take 0.3 %](../airtime-budget.md#no-physical-limit-explains-the-rest) of a channel for 15 minutes.
 
-**What remains.** A box whose files are lost or restored from an old card cannot know who lists it. A former neighbor that its search does not meet links again with its own next summary update.
+**What remains.** A box whose files are lost or restored from an old card cannot know who lists it. It [finds most of them again](../airtime-budget.md#the-neighbors-share), and each other one links again with its own next summary update.
 
 **Cost.** None. A reset no longer causes a search.
 
