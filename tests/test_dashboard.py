@@ -445,7 +445,8 @@ def test_box_with_sharing_off_has_unknown_templates_and_model(mesh: RestartableM
     assert "1 unknown" in page.locator("#adoption td").nth(2).inner_text()
 
     page.goto(mesh.create_link(0))
-    expect(page.locator("#neighbors tr", has_text="1B").locator("td").last).to_have_text("Unknown: sharing off")
+    expect(page.locator("#neighbors td").first).to_be_visible()
+    expect(page.locator("#neighbors tr", has_text="1B")).to_have_count(0)
 
 
 def test_unconfirmed_naming_shows_no_command(mesh_directory: Path, page: Page) -> None:
