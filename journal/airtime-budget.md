@@ -169,8 +169,9 @@ A temporary patch logged every frame with its message type. Cells are percent of
 
 So neither target can be met by the summaries and the neighbors alone. Repetitions to boxes that are off were a wrong guess: the 40 running boxes with damaged blocks sent 30 % of the summaries' airtime, more than the 360 without a fault.
 
-- **A wiped box gets its measurements back.** The response to a probe says whether its sender lists the requester. After the first such neighbor, the box sends small probes to the peers in four former neighbors' lists.
+- **A wiped box gets its measurements back.** Its probes ask whether their receiver lists it. After the first such neighbor, the box sends small probes to the peers in four former neighbors' lists.
   Those that list it link again with their measurements. If a third of its slots fill, it measures only a few peers with free slots, and otherwise searches as before.
+  Three wiped boxes of 100 regained 62 of their 71 neighbors with four large probes in all (`wiped_box_gets_its_measurements_back_from_its_former_neighbors`).
 - **No trains to distant neighbors.** Boxes with a rare fingerprint sent up to six over each long path. Their probe time now is the first estimate.
 
 "Short" workloads have the same faults, but only the house text, so that they simulate in a minute. Cells are the domain at the peak and in the worst five minutes, in one run each.
@@ -181,6 +182,9 @@ So neither target can be met by the summaries and the neighbors alone. Repetitio
 | Short `faults-default-cache`, seed 1 | 2.9; 6.5 | 2.6; 5.3 |
 | Short `wipes-90`, seed 1 | 7.7; 20.5 | 7.9; 21.3 |
 | `faults-default-cache`, seed 201, with a first version | 3.8; 7.1 | 3.6; 6.7 |
+
+In those runs every probe got that answer, which also moved the timing of new meshes. `catalogs_are_current_after_an_outage_with_requests_for_templates` then failed on one of three builds, which was not traced.
+Both changes now apply only to the boxes that need them.
 
 After `wipes-90`, hardly any box remembers a measurement, so the mesh forms again. One probe and one train for each pair are 43,000 packets, a third of what is sent, which alone would take about 3 %.
 Probing at half the rate would halve the 10 %, but leave boxes without neighbors for twice as long, and was not tried. Nor was a copy of the neighbors' file among the records, which would only evade this fault.

@@ -12,10 +12,12 @@ use super::table::Measurement;
 const FORMAT_VERSION: u8 = 1;
 /// Entries in a [`PeerList`]. Further ones are ignored.
 pub const MAX_LISTED_PEERS: usize = 24;
+pub const RELATION_QUERY: u8 = 1;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Message {
-    /// Answered with a [`ProbeResponse`], if it is a request. 0.8.0 answers with an empty payload.
+    /// Answered with an empty payload, if it is a request. If `padding` begins with
+    /// [`RELATION_QUERY`], the response is a [`ProbeResponse`], except from 0.8.0.
     Probe {
         padding: Vec<u8>,
     },
@@ -46,6 +48,12 @@ impl Message {
     pub fn create_probe(size_bytes: usize) -> Self {
         // The version, the variant and the length take up to 4 bytes.
         let padding = vec![0; size_bytes.saturating_sub(4)];
+        Self::Probe { padding }
+    }
+
+    /// The same for a probe that asks for a [`ProbeResponse`].
+    pub fn create_relation_probe(size_bytes: usize) -> Self {
+        let padding = vec![RELATION_QUERY; size_bytes.saturating_sub(4).max(1)];
         Self::Probe { padding }
     }
 }

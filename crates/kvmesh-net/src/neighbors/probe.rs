@@ -36,6 +36,9 @@ pub const NO_BOUND: u32 = 0;
 pub struct Prober {
     service: Arc<NeighborService>,
     pub pacer: Pacer,
+    /// Whether the box started with a member list, but without neighbors. Not in a small mesh, whose
+    /// search reads every member's list.
+    pub has_lost_state: bool,
     /// Of the last probe.
     pub last_response: Option<ProbeResponse>,
 }
@@ -52,8 +55,10 @@ fn indicates_contention(shorter_us: u32, longer_us: u32) -> bool {
 
 impl Prober {
     pub fn new(service: Arc<NeighborService>) -> Self {
+        let has_searched = service.state.lock().saved.searched_member_count > 0;
         Self {
             pacer: Pacer::new(service.clone()),
+            has_lost_state: !has_searched && !service.is_small_mesh(),
             service,
             last_response: None,
         }
@@ -156,7 +161,10 @@ impl Prober {
         size_bytes: usize,
         timeout: Duration,
     ) -> Option<u32> {
-        let payload = encode(&Message::create_probe(size_bytes));
+        let payload = encode(&match self.has_lost_state {
+            true => Message::create_relation_probe(size_bytes),
+            false => Message::create_probe(size_bytes),
+        });
         let transport = self.service.mesh.transport();
         let start_time = Instant::now();
         for _ in 1..train_length {
@@ -165,10 +173,7 @@ impl Prober {
         let call = transport.call(peer, Service::Neighbors, &payload, 1, timeout);
         let response = call.await.ok();
         self.last_response = response.as_deref().and_then(decode);
-        // The search of a small mesh reads every member's list, which tells the same.
-        if (self.last_response.as_ref()).is_some_and(|response| response.is_neighbor)
-            && !self.service.is_small_mesh()
-        {
+        if (self.last_response.as_ref()).is_some_and(|response| response.is_neighbor) {
             self.service.confirm_neighbor(&peer);
         }
         response?;

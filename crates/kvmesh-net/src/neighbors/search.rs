@@ -167,7 +167,10 @@ impl Search<'_> {
 
     /// Acts once, after the first former neighbor has linked again. Breaks if enough others follow.
     async fn regain_neighbors(&mut self) -> ControlFlow<()> {
-        if self.has_sought_former_neighbors || self.list_regained_neighbors().is_empty() {
+        if !self.prober.has_lost_state
+            || self.has_sought_former_neighbors
+            || self.list_regained_neighbors().is_empty()
+        {
             return ControlFlow::Continue(());
         }
         self.has_sought_former_neighbors = true;
@@ -320,7 +323,7 @@ impl Search<'_> {
                 *bound_us = measurement.probe_us.saturating_add(probe_us).min(*bound_us);
             }
         }
-        // The probes of a former neighbor of 0.8.0 do not show that it is one.
+        // A box that lost its state regains its former neighbors as soon as it meets them.
         if list.is_neighbor && !service.state.lock().is_neighbor(&peer) {
             service.propose_link(peer, false).await;
         }

@@ -7,7 +7,8 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::messages::{
-    MAX_LISTED_PEERS, Message, PeerList, ProbeResponse, decode, encode, get_id_prefix,
+    MAX_LISTED_PEERS, Message, PeerList, ProbeResponse, RELATION_QUERY, decode, encode,
+    get_id_prefix,
 };
 use super::service::NeighborService;
 use crate::transport::{Datagram, MAX_DATAGRAM_DELAY};
@@ -30,7 +31,7 @@ impl NeighborService {
             self.mesh.report_searching_peer(peer);
         }
         match message {
-            Message::Probe { .. } => {
+            Message::Probe { padding } => {
                 let mut state = self.state.lock();
                 // A lone joiner's first neighbors measure their links, which must not slow its search.
                 let is_lone_joiner =
@@ -38,10 +39,13 @@ impl NeighborService {
                 if !(is_lone_joiner && state.is_neighbor(&peer)) {
                     state.received_probes.record_probe();
                 }
-                return encode(&ProbeResponse {
-                    is_neighbor: state.is_neighbor(&peer),
-                    has_free_slot: state.saved.table.neighbors.len() < self.config.neighbor_count,
-                });
+                if padding.first() == Some(&RELATION_QUERY) {
+                    return encode(&ProbeResponse {
+                        is_neighbor: state.is_neighbor(&peer),
+                        has_free_slot: state.saved.table.neighbors.len()
+                            < self.config.neighbor_count,
+                    });
+                }
             }
             Message::Pong => self.state.lock().response_time = Some(Instant::now()),
             Message::ListPeers { measurement } => {

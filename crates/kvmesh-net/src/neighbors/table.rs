@@ -192,11 +192,13 @@ impl PeerTable {
             .map_or(f64::INFINITY, |cost| cost * REPLACEMENT_COST_RATIO)
     }
 
-    /// Whether `id` is too distant for a free slot, and a neighbor only by its fingerprint or a reserve slot.
+    /// Whether `id` is too distant for a free slot, and a neighbor only by its rare fingerprint.
     pub fn is_distant(&self, id: &NodeId, neighbor_count: usize) -> bool {
         let measurement = self.peers[id].measurement;
         let max_near_us = f64::from(measurement.probe_us) / MAX_COST_RATIO;
-        let is_near = |peer: &&Peer| f64::from(peer.measurement.probe_us) < max_near_us;
+        let is_near = |peer: &&Peer| {
+            !peer.has_same_fingerprint && f64::from(peer.measurement.probe_us) < max_near_us
+        };
         measurement != Measurement::PLACEHOLDER
             && self.peers.values().filter(is_near).count() >= neighbor_count.max(1)
     }

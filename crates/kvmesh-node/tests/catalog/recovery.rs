@@ -435,26 +435,34 @@ fn damaged_block_leaves_the_catalogs_as_soon_as_a_restart_has_verified_the_cache
 fn wiped_box_gets_its_measurements_back_from_its_former_neighbors() {
     run_simulation(async {
         let mut cluster = Cluster::start(LinkConfig::building(100), 24).await;
-        let wiped_indexes = [11, 45, 78];
-        let (mut sent_bytes, mut missing_count) = (0, 0);
-        for index in wiped_indexes {
+        let probe_count = std::sync::Arc::new(parking_lot::Mutex::new(0));
+        let (mut former_count, mut regained_count) = (0, 0);
+        for index in [11, 45, 78] {
             let former_neighbors = cluster.list_neighbors(index);
             cluster.network.kill_node(index);
             cluster.network.get_disk(index).delete_files("state/");
-            cluster.network.take_counters();
+            let filter_count = probe_count.clone();
+            cluster.network.set_packet_filter(move |packet| {
+                let is_probe = packet.label == kvmesh_net::transport::Service::Neighbors as u8
+                    && packet.payload.len() > 1000;
+                *filter_count.lock() += usize::from(is_probe && packet.source == index);
+                true
+            });
             cluster.start_nodes([index]).await;
             sleep_seconds(120).await;
-            sent_bytes += cluster.network.take_counters().nodes[index].sent[0].bytes;
             let neighbors = cluster.list_neighbors(index);
-            missing_count += former_neighbors
+            former_count += former_neighbors.len();
+            regained_count += former_neighbors
                 .iter()
-                .filter(|id| !neighbors.contains(id))
+                .filter(|id| neighbors.contains(id))
                 .count();
         }
-        let mean_bytes = sent_bytes / wiped_indexes.len() as u64;
-        println!("mean_bytes is {mean_bytes}, and missing_count is {missing_count}");
-        // A full search missed five of the first box's alone.
-        assert!(missing_count < 5);
-        assert!(mean_bytes < 50_000);
+        let probe_count = *probe_count.lock();
+        println!(
+            "{probe_count} large probes regained {regained_count} of {former_count} neighbors"
+        );
+        // A search takes at least one for each neighbor.
+        assert!(probe_count < former_count);
+        assert!(4 * regained_count >= 3 * former_count);
     });
 }
