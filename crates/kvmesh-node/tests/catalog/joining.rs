@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use kvmesh_core::digest::Fingerprint;
+use kvmesh_net::neighbors::NeighborChange;
 use kvmesh_net::transport::Service;
 use kvmesh_sim::{LinkConfig, LinkFault, run_simulation};
 use rand::rngs::StdRng;
@@ -326,10 +327,16 @@ fn unlink_that_arrives_after_a_new_link_leaves_no_asymmetric_pair() {
         // Later summaries would show the asymmetry.
         sleep_seconds(5).await;
         assert!(cluster.list_neighbors(peer).contains(&12));
+        let ends = [(12, peer), (peer, 12)];
+        let receivers = ends.map(|(index, _)| cluster.nodes[index].neighbors.subscribe());
         let transport = cluster.nodes[12].mesh.transport();
         transport.send(cluster.get_id(peer), Service::Neighbors, ENCODED_UNLINK);
         sleep_seconds(1).await;
-        assert!(!cluster.list_neighbors(peer).contains(&12));
+        // They may have linked again since.
+        for ((_, other), mut receiver) in ends.into_iter().zip(receivers) {
+            let changes = Vec::from_iter(std::iter::from_fn(|| receiver.try_recv().ok()));
+            assert!(changes.contains(&NeighborChange::Removed(cluster.get_id(other))));
+        }
         assert_eq!(cluster.list_asymmetric_pairs(), []);
     });
 }
