@@ -51,7 +51,7 @@ The figures are those of 0.8.0, and were not measured again.
 | P420 | On the last fuzzed build, 8 of 20 seeds with 600 boxes fail under 802.11s, and 4 of 40 with free routes. Catalogs take up to 124 s, and 181 s on an earlier build, against the promised 30 s. None was traced, and they are assigned to known issues only by symptom |
 | P472 | Under the 802.11s model, 1,000 boxes need about 35 s to find their paths after an outage of all radios, and catalogs and quorum reads wait for that. It is listed as an exception instead of a known issue |
 | P423 | A rollout's model switch, without any fault, sent 469 control packets/s in its first five minutes. The limit of 250 has no exception for that, and P7's row names only edits |
-| P424 | Control traffic takes 12.1 % of the busiest collision domain with a fifth of the boxes failing, 21.8 % with an edit a minute, and 31.9 % after mass wipes, against the target of 10 % in any five minutes. It also delays the copies that would end the waits |
+| P424 | Control traffic takes 12.1 % of the busiest collision domain with a fifth of the boxes failing, 21.8 % with an edit a minute, and 31.9 % after mass wipes, against the target of 10 % in any five minutes. It also delays the copies that would end the waits. [Its parts](airtime-budget.md#the-neighbors-share) |
 | P115 | Remainder. If all 600 boxes get a request at a common start, the median waits 16 to 19 s, and the longest 29 s. The manual's table says "one round trip" |
 | P290 | Remainder. A rolled-out context can be too short for a resident's named template, whose requests then get a 400. The box counts as done, so the rollout continues |
 | P429 | A rollout's failures pause only their own zone, so every other zone tries a bad model by itself. The check proves only that a model answers |

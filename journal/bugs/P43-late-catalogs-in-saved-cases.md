@@ -30,3 +30,5 @@ On `3629c297` the saved case took 27.2 s, and 45.2 and 30.1 s with its events sh
 `restart-of-a-third-on-slow-and-lossy-links`, which had a late catalog on an earlier build, took 24.4 s shortly before that commit, without a fix for it.
 
 **Test.** `test_known_issue[P43]` is the copy with 13 ms. Any change of the protocol moves its timing.
+
+With [the fixes of P641](P641-late-catalogs-with-free-routes.md), the saved case took 29.8 s and that copy 18.7 s. Neither fix concerns the relay's queue, so this stays open.

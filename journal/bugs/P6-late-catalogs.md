@@ -48,4 +48,5 @@ A dishonest third box can cause misses of that one neighbor until its complete s
 **Rejected.** The restarted box could send its own saved summary, which would advertise blocks that it may be unable to serve. Or it could refuse new neighbors until it has verified, which would pass the check and help nobody.
 
 **Open, at a physical limit.** No box has a summary of the blocks that were saved in the last five to ten minutes before a power cut of the whole building. Those are verified first, so this matters only if they take the card over 50 s.
+A damaged block [ends the deferral](P422-damaged-blocks-in-stale-summaries.md) of the complete summary.
 The two known-issue tests cut the power in the instant of their saves, and so show this case.
