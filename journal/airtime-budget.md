@@ -171,7 +171,7 @@ So neither target can be met by the summaries and the neighbors alone. Repetitio
 
 - **A wiped box gets its measurements back.** Its probes ask whether their receiver lists it. After the first such neighbor, the box sends small probes to the peers in four former neighbors' lists.
   Those that list it link again with their measurements. If a third of its slots fill, it measures only a few peers with free slots, and otherwise searches as before.
-  Three wiped boxes of 100 regained 62 of their 71 neighbors with four large probes in all (`wiped_box_gets_its_measurements_back_from_its_former_neighbors`).
+  Three wiped boxes of 100 regained 62 of their 71 neighbors with four large probes in all, where full searches regained 55 with 297 (`wiped_box_gets_its_measurements_back_from_its_former_neighbors`).
 - **No trains to distant neighbors.** Boxes with a rare fingerprint sent up to six over each long path. Their probe time now is the first estimate.
 
 "Short" workloads have the same faults, but only the house text, so that they simulate in a minute. Cells are the domain at the peak and in the worst five minutes, in one run each.

@@ -48,3 +48,4 @@ With both fixes, in one run each:
 | `sweeps-after-a-heal-fill-slow-links` | **33.7** |
 
 Twenty new seeds of 600 boxes ran on three builds during this work, seven of them before the breaker's change. Their worst catalogs took 11.2 to 26.1 s. Seed 98300 had late signatures, on a build without the fixes for those.
+With those fixes, 8 further seeds from 98400 on had no violation.
