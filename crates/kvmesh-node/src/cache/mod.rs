@@ -17,7 +17,7 @@ use kvmesh_core::layout::Layout;
 use kvmesh_core::template::TemplateVersion;
 use kvmesh_platform::ReadPriority;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{Notify, mpsc, watch};
+use tokio::sync::{mpsc, watch};
 
 use self::memory::{MemoryTier, count_payload_bytes};
 use self::usage::UsageTable;
@@ -50,7 +50,7 @@ pub struct BlockCache {
     pinned_blocks: Mutex<Arc<BTreeSet<KeyHash>>>,
     /// `None` until the client profiles are tokenized after the start.
     profile_blocks: Mutex<Option<BTreeSet<KeyHash>>>,
-    staging_changed: Notify,
+    staging_changes: watch::Sender<()>,
     write_requests: mpsc::Sender<QueuedWrite>,
     /// The payload of the write requests that the saver has not finished.
     pending_write_bytes: watch::Sender<usize>,
@@ -71,7 +71,7 @@ impl BlockCache {
             usage: Mutex::new(usage),
             pinned_blocks: Mutex::default(),
             profile_blocks: Mutex::default(),
-            staging_changed: Notify::new(),
+            staging_changes: watch::Sender::new(()),
             write_requests,
             pending_write_bytes: watch::Sender::new(0),
         };
@@ -113,11 +113,11 @@ impl BlockCache {
     }
 
     pub fn notify_staging_change(&self) {
-        self.staging_changed.notify_one();
+        self.staging_changes.send_replace(());
     }
 
-    pub async fn wait_for_staging_change(&self) {
-        self.staging_changed.notified().await;
+    pub fn subscribe_to_staging(&self) -> watch::Receiver<()> {
+        self.staging_changes.subscribe()
     }
 
     pub fn count_payload_bytes(&self, blocks: &[VerifiedBlock]) -> usize {
@@ -135,7 +135,7 @@ impl BlockCache {
         if !self.memory.lock().stage_blocks(&blocks) {
             self.queue_write(QueuedWrite::Stage(blocks));
         }
-        self.staging_changed.notify_one();
+        self.notify_staging_change();
     }
 
     /// The staged blocks in memory and on flash.

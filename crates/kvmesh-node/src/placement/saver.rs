@@ -80,6 +80,7 @@ pub struct Saver {
 impl Saver {
     pub async fn run_saver(self: Arc<Self>, mut writes: mpsc::Receiver<QueuedWrite>) {
         self.env.platform.spawn(self.clone().save_staged_groups());
+        (self.env.platform).spawn(self.clone().stage_pinned_blocks_on_flash());
         while let Some(write) = writes.recv().await {
             self.env.padding.delay_action().await;
             let is_copy = matches!(write, QueuedWrite::Stage(_));
@@ -114,9 +115,10 @@ impl Saver {
     /// Saves a group when it has a neighborhood's first copy, or when it is old.
     async fn save_staged_groups(self: Arc<Self>) {
         let cache = &self.cache;
+        let mut changes = cache.subscribe_to_staging();
         loop {
             while cache.list_staged_hashes().is_empty() {
-                cache.wait_for_staging_change().await;
+                let _ = changes.changed().await;
             }
             let age_factor = MAX_GROUP_AGE_INTERVALS * self.env.lock_rng().random_range(0.5..1.5);
             let deadline = Instant::now() + self.pacer.get_delta_interval().mul_f64(age_factor);
@@ -131,8 +133,7 @@ impl Saver {
                         continue;
                     }
                 } else {
-                    self.stage_pinned_blocks_on_flash().await;
-                    let _ = timeout_at(deadline, cache.wait_for_staging_change()).await;
+                    let _ = timeout_at(deadline, changes.changed()).await;
                     continue;
                 }
                 self.save_group(true).await;
@@ -175,17 +176,22 @@ impl Saver {
         self.cache.lock_memory_tier().unstage_blocks(&blocks);
     }
 
-    /// Most prompts need them, so a crash must not lose them.
-    async fn stage_pinned_blocks_on_flash(&self) {
+    /// Most prompts need them, so a crash must not lose them. This sends no packet, and so does not
+    /// wait with their group for the budget of a delta (P432).
+    async fn stage_pinned_blocks_on_flash(self: Arc<Self>) {
+        let mut changes = self.cache.subscribe_to_staging();
         let list_blocks = || {
             let pinned_blocks = self.cache.get_pinned_blocks();
             let mut blocks = self.cache.lock_memory_tier().list_staged();
             blocks.retain(|block| pinned_blocks.contains(&block.id().key.to_key_hash()));
             blocks
         };
-        if !list_blocks().is_empty() {
-            sleep(PINNED_WRITE_DELAY).await;
-            self.stage_on_flash(&list_blocks()).await;
+        loop {
+            if !list_blocks().is_empty() {
+                sleep(PINNED_WRITE_DELAY).await;
+                self.stage_on_flash(&list_blocks()).await;
+            }
+            let _ = changes.changed().await;
         }
     }
 

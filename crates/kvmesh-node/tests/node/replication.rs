@@ -1,5 +1,6 @@
 //! Computing templates ahead of demand.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kvmesh_core::budget::Budget;
@@ -248,6 +249,41 @@ fn published_template_survives_a_crash_before_its_group_is_saved() {
         mesh.start_node_again(index).await;
         let answer = mesh.ask(index, create_request(&text, 0)).await;
         assert!(answer.sources.local_tokens >= 600, "{answer:?}");
+    });
+}
+
+#[test]
+fn edited_text_reaches_flash_while_its_group_waits_for_the_airtime_budget() {
+    const NODE_COUNT: usize = 60;
+    run_simulation(async {
+        let settings = Settings {
+            cache_budget_bytes: 8_000_000,
+            ..Settings::default()
+        };
+        let mesh = TestMesh::start(NODE_COUNT, settings).await;
+        mesh.publish_template("house", &create_text("old", 600))
+            .await;
+        // With scarce flash, a block that no neighbor holds makes its group wait for a delta.
+        for index in 0..4 {
+            let text = create_text(&format!("m{index}x"), 700);
+            mesh.ask(index, create_marked_request(&text)).await;
+        }
+        sleep_seconds(900).await;
+        mesh.network.take_events();
+        mesh.publish_template("house", &create_text("new", 200))
+            .await;
+        // Computing takes 5 s, and the write waits 5 s for further edits.
+        sleep_seconds(14).await;
+        let writer_indexes: BTreeSet<_> = (mesh.network.take_events().iter())
+            .filter(|traced| {
+                matches!(
+                    traced.event,
+                    Event::BlockStaged { .. } | Event::BlockSaved { .. }
+                )
+            })
+            .map(|traced| traced.node)
+            .collect();
+        assert_eq!(writer_indexes.len(), NODE_COUNT);
     });
 }
 
