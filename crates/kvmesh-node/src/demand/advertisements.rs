@@ -30,7 +30,7 @@ const MIN_FLASH_COVERAGE: f64 = 0.75;
 
 #[derive(Default)]
 pub struct AdvertisementIndex {
-    by_slot: BTreeMap<(NodeId, u16), TemplateVersion>,
+    by_slot: BTreeMap<(NodeId, u16), Arc<Advertisement>>,
     /// If several boxes advertise a template, as during a partition, the latest of its rendezvous
     /// boxes counts.
     by_template: BTreeMap<TemplateVersion, ((NodeId, u16), Arc<Advertisement>)>,
@@ -108,8 +108,8 @@ impl AdvertisementIndex {
 
     fn iter_signed_by(&self, signer: NodeId) -> impl Iterator<Item = &Advertisement> {
         let slots = self.by_slot.range((signer, 0)..=(signer, u16::MAX));
-        slots.filter_map(|(slot, version)| {
-            let (owner, advertisement) = self.by_template.get(version)?;
+        slots.filter_map(|(slot, entry)| {
+            let (owner, advertisement) = self.by_template.get(&entry.version)?;
             (owner == slot).then_some(&**advertisement)
         })
     }
@@ -152,17 +152,18 @@ impl AdvertisementIndex {
         };
         self.trending_slots.remove(&slot);
         let mut replaced = Vec::new();
-        if let Some(old_id) = self.by_slot.remove(&slot)
+        let old_version = self.by_slot.remove(&slot).map(|old| old.version);
+        if let Some(old_id) = old_version
             && (self.by_template.get(&old_id)).is_some_and(|(owner, _)| *owner == slot)
         {
             replaced.extend(self.by_template.remove(&old_id));
             self.update_blocks(old_id);
         }
-        if let Some(advertisement) = advertisement {
-            self.by_slot.insert(slot, advertisement.version);
+        if let Some(advertisement) = advertisement.map(Arc::new) {
+            self.by_slot.insert(slot, advertisement.clone());
             self.marked_token_count += count_tokens(&advertisement);
             let version = advertisement.version;
-            replaced.extend((self.by_template).insert(version, (slot, Arc::new(advertisement))));
+            replaced.extend((self.by_template).insert(version, (slot, advertisement)));
             self.update_blocks(version);
         }
         self.marked_token_count -= replaced
@@ -170,6 +171,13 @@ impl AdvertisementIndex {
             .map(|(_, template)| count_tokens(template))
             .sum::<usize>();
         self.total_use_count += sum_signers(self);
+        // Another box may still advertise the template, and does not repeat that (P1020).
+        if let Some(version) = old_version.filter(|old| !self.by_template.contains_key(old))
+            && let Some((other_slot, other)) =
+                (self.by_slot.iter()).find(|(_, other)| other.version == version)
+        {
+            self.set_slot(*other_slot, Some((**other).clone()));
+        }
     }
 }
 
@@ -239,7 +247,7 @@ impl Advertisements {
                 // An edit of the base's last tokens keeps its anchor.
                 && (!self.is_current(&previous) || text.base_name.iter().any(|name| names.contains(name)))
                 && let Some(template) = self.templates.resolve_in_background(text).await
-                && { self.index.lock().by_slot.get(&slot) == Some(&previous.version) }
+                && { (self.index.lock().by_slot.get(&slot)).is_some_and(|entry| entry.version == previous.version) }
                 && self.get_advertisement(&template.version).is_none()
             {
                 let advertisement = Advertisement {
@@ -379,4 +387,36 @@ impl Advertisements {
             0
         }
     }
+}
+
+#[test]
+fn withdrawal_by_one_of_two_advertisers_leaves_the_other_advertisement() {
+    let slots = [1, 2].map(|byte| (kvmesh_core::identity::PublicKey([byte; 32]), 0));
+    let version = TemplateVersion {
+        id: kvmesh_core::digest::Digest([1; 32]),
+        anchor: KeyHash([1; 8]),
+    };
+    let advertisement = Advertisement {
+        version,
+        base: None,
+        use_count: 3.0,
+        sponsor: None,
+        published_token_count: 0,
+        token_count: 100,
+        key_hashes: vec![version.anchor],
+        attestations: Vec::new(),
+        trending_text: None,
+    };
+    let mut index = AdvertisementIndex::default();
+    for slot in slots {
+        index.set_slot(slot, Some(advertisement.clone()));
+    }
+    index.set_slot(slots[1], None);
+    assert_eq!(index.get(&version).map(|(id, _)| id), Some(slots[0].0));
+    assert_eq!(
+        (index.total_use_count, index.marked_token_count),
+        (3.0, 100)
+    );
+    index.set_slot(slots[0], None);
+    assert!(index.get(&version).is_none() && index.blocks.is_empty());
 }
