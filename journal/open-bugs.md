@@ -56,7 +56,6 @@ The figures are those of 0.8.0, and were not measured again.
 | P290 | Remainder. A rolled-out context can be too short for a resident's named template, whose requests then get a 400. The box counts as done, so the rollout continues |
 | P429 | A rollout's failures pause only their own zone, so every other zone tries a bad model by itself. The check proves only that a model answers |
 | P431 | A zone whose gateways all have another model or sharing off has no origin, so none of its boxes can fetch a published template. So have smaller groups with another model (remainder of P34) |
-| P432 | With an edit every five minutes, a box never saved the new text's state on flash in 330 of 1,800 cases, and otherwise after 85 s at the median. Untraced |
 | P433 | During an upgrade from 0.7.0, revocations and withdrawals do not cross between old and new boxes, and single prompts took up to 19 s. The guarantee says only that boxes can be upgraded one at a time |
 | P434 | Targets are missed: p99 excess of 1.05 s on 5,000 processes (1 s), control airtime of 2.2 to 7.8 % (2 %), one granite seed at 2.02 s (2 s), and rollouts at 2.0 times their roofline (1.5). |
 | P632 | Open the link of `kvmesh dashboard`, and run `rollout config cache.budget_bytes=2000000000`. After 5 s only "this link has expired", 7 of 7 times, because the office box restarts in the first wave (`derive_session_id`). Later links lose the usage of later waves |
