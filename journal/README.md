@@ -27,6 +27,7 @@ Each file records one design decision: the problem, every option with its number
 - [First copies, and one budget for all control traffic](first-copies.md)
 - [A local airtime budget, and texts along the tree](airtime-budget.md)
 - [The tail after the copies: faults, edits and large state](repairs-and-edits.md)
+- [The order of copies after an edit or a wipe](order-of-copies.md)
 - [Staging copies in temporary files](staged-files.md)
 - [A price on the day's flash writes](write-price.md)
 - [Staged copies after an edit](edits-and-staged-copies.md)

@@ -12,7 +12,7 @@ const ELECTION_SIZE: f64 = 20.0;
 const MIN_ELECTION_SIZE: usize = 6;
 /// A box plans for this many nearest neighbors. The others mostly have nearer holders that it cannot
 /// see. See journal/local-valuation.md.
-const NEAR_NEIGHBOR_COUNT: usize = 8;
+pub const NEAR_NEIGHBOR_COUNT: usize = 8;
 
 /// One box in this many is a template's designated holder, so most have one among their near neighbors.
 pub const DESIGNATION_PERIOD: u8 = 5;

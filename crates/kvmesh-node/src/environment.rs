@@ -67,6 +67,11 @@ impl Environment {
         self.previous_uptime_s + self.started_at.elapsed().as_secs_f64()
     }
 
+    /// Whether the saved state of an earlier process was loaded.
+    pub fn has_previous_uptime(&self) -> bool {
+        self.previous_uptime_s > 0.0
+    }
+
     pub fn local_id(&self) -> NodeId {
         self.key_pair.public_key()
     }

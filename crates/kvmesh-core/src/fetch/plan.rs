@@ -79,6 +79,8 @@ pub struct Plan {
     /// The rate on an idle mesh of each holder that is still worth asking.
     rates: BTreeMap<NodeId, f64>,
     neighbors: BTreeSet<NodeId>,
+    /// A neighbor whose summary does not show the blocks for which it is asked.
+    presumed_holder: Option<NodeId>,
     /// The last measured rate of a neighbor, relative to its rate on an idle mesh.
     airtime_share: f64,
     busy_holders: BTreeSet<NodeId>,
@@ -114,6 +116,7 @@ impl Plan {
             blocks: ids.into_iter().map(create_block).collect(),
             rates: BTreeMap::new(),
             neighbors: BTreeSet::new(),
+            presumed_holder: None,
             airtime_share: 1.0,
             busy_holders: BTreeSet::new(),
             failure_counts: BTreeMap::new(),
@@ -190,6 +193,21 @@ impl Plan {
         self.rates.insert(holder, rate);
         for block in self.blocks.iter_mut().filter(|block| has_block(&block.id)) {
             block.holders.push(holder);
+        }
+    }
+
+    /// Adds the neighbor `holder` to the blocks after `position` that have no holder of a similar rate.
+    /// Only the first such neighbor of a prompt is used, which leaves two contacts for a lookup.
+    pub fn add_presumed_holder(&mut self, holder: NodeId, position: usize) {
+        let holder = *self.presumed_holder.get_or_insert(holder);
+        let get_rate = |id: &NodeId| self.rates.get(id).copied().unwrap_or(0.0);
+        let min_rate = SIMILAR_RATE_FACTOR * get_rate(&holder);
+        for block in &mut self.blocks {
+            if block.id.token_range().end > position
+                && block.holders.iter().all(|id| get_rate(id) < min_rate)
+            {
+                block.holders.push(holder);
+            }
         }
     }
 
@@ -406,7 +424,8 @@ impl Plan {
 
     pub fn record_missing_block(&mut self, holder: NodeId, id: &BlockId) {
         // Without a summary, a holder is expected to have the template from some block to its end.
-        let is_hinted = self.is_overlapped && !self.neighbors.contains(&holder);
+        let is_hinted = self.is_overlapped
+            && (!self.neighbors.contains(&holder) || self.presumed_holder == Some(holder));
         let is_missing = |other: &BlockId| other == id || (is_hinted && other.index < id.index);
         for block in self.blocks.iter_mut().filter(|block| is_missing(&block.id)) {
             block.holders.retain(|other| *other != holder);

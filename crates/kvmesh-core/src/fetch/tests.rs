@@ -54,6 +54,23 @@ fn contended_transfer_yields_only_if_its_own_wait_is_short() {
 }
 
 #[test]
+fn presumed_holder_is_asked_once_per_round_unless_a_known_one_is_as_fast() {
+    let (known_id, other_id) = (PublicKey([1; 32]), PublicKey([2; 32]));
+    for (known_rate, expected_holder) in [(190.0, known_id), (100.0, HOLDER)] {
+        let mut plan = create_plan(MODEL, 1000, &[]);
+        let neighbors = [(HOLDER, 200.0), (known_id, known_rate), (other_id, 300.0)];
+        for presumed_id in [HOLDER, other_id] {
+            plan.start_round(MODEL, &neighbors, |_| vec![known_id]);
+            plan.add_presumed_holder(presumed_id, 0);
+            let transfer = plan.start_transfer().unwrap();
+            assert_eq!(transfer.holder, expected_holder);
+            plan.record_missing_block(HOLDER, &transfer.blocks[0].0);
+            assert_eq!(plan.start_transfer().unwrap().holder, known_id);
+        }
+    }
+}
+
+#[test]
 fn yielding_wait_scales_with_the_speed_of_the_mesh() {
     let fast_model = CostModel {
         prefill_rate: 10.0 * MODEL.prefill_rate,

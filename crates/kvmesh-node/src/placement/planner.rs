@@ -10,7 +10,9 @@ use std::time::Duration;
 use derive_new::new;
 use kvmesh_core::eviction::compute_price;
 use kvmesh_core::key::{BLOCK_TOKENS, KeyHash};
-use kvmesh_core::placement::is_elected;
+use kvmesh_core::placement::{
+    DESIGNATION_PERIOD, NEAR_NEIGHBOR_COUNT, is_designated_holder, is_elected,
+};
 use kvmesh_core::template::{Advertisement, TemplateText, TemplateVersion};
 use kvmesh_core::trace::{Event, PlannerActivity};
 use parking_lot::Mutex;
@@ -22,7 +24,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::eviction::Evictor;
 use super::pinning::Pinner;
 use super::saver::{CopyMode, MAX_GROUP_AGE_INTERVALS, Saver};
-use super::valuation::{CopyGain, Valuation, Valuator};
+use super::valuation::{CopyGain, PRIOR_USE_COUNT, Valuation, Valuator};
 use super::write_plan::WriteForecast;
 use crate::background::budgets::BackgroundBudgets;
 use crate::cache::BlockCache;
@@ -59,13 +61,18 @@ const MIN_REVIEW_INTERVAL: Duration = Duration::from_secs(10);
 const MAX_INTERRUPTION_COUNT: u32 = 3;
 /// Of the missing tokens. With a smaller shortfall, the most used templates still go to every box first.
 const MIN_AFFORDABLE_SHARE: f64 = 0.5;
-/// A box catches up if it lacks this share of all tokens, in templates that most neighbors hold.
+/// A box catches up if it lacks this share of all tokens, in templates that it has lost or that most
+/// neighbors hold.
 const LAGGING_TOKEN_SHARE: f64 = 0.25;
 const LAGGING_HOLDER_SHARE: f64 = 2.0 / 3.0;
 /// Lets a verification find more of the damaged blocks first.
 const DAMAGE_REVIEW_DELAY: Duration = Duration::from_secs(5);
-/// Of all templates' bytes. With less, a box no longer copies a part of every template.
-const MIN_WRITE_COVERAGE: f64 = 0.6;
+/// Of all templates' bytes: half of those for which a box is designated. With less, neighbors elect
+/// fewer holders.
+const MIN_WRITE_COVERAGE: f64 = 0.5 / DESIGNATION_PERIOD as f64;
+/// Such a copy serves several boxes, and also halves what each of them gains by a copy of its own.
+const PRESUMED_HOLDER_FACTOR: f64 = 2.0 * DESIGNATION_PERIOD as f64;
+const NEIGHBOR_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// A box computes a template again only for a block that is worth this multiple of the write price.
 const COMPLETION_FACTOR: f64 = 2.0;
 /// An elected copy omits at most the blocks below this share of its mean value.
@@ -78,6 +85,8 @@ const MAX_UPSTREAM_ATTEMPT_COUNT: u32 = 2;
 struct PlannedCopy {
     gain: f64,
     token_count: usize,
+    /// Of the blocks that are worth a write.
+    kept_token_count: usize,
     is_elected: bool,
     /// The missing blocks that are not worth a write.
     omitted_blocks: Vec<KeyHash>,
@@ -151,6 +160,8 @@ struct Planner {
     review_time: Instant,
     /// What the last review depended on.
     reviewed_state: Option<(u64, u64, usize, u8)>,
+    /// The templates that were advertised when this box started without its cache and its state.
+    lost_versions: BTreeSet<TemplateVersion>,
 }
 
 impl Replicator {
@@ -196,6 +207,27 @@ impl Replicator {
     fn has_neighbor_copy(&self, template: &Advertisement) -> bool {
         (template.key_hashes.last())
             .is_some_and(|key_hash| !self.env.find_holders(*key_hash).is_empty())
+    }
+
+    /// Whether neighbors will ask this box for `template`, because no summary shows a near copy.
+    fn is_presumed_holder(&self, template: &Advertisement) -> bool {
+        is_designated_holder(&template.version.id, &self.env.local_id()) && {
+            let holders = (template.key_hashes.last())
+                .map_or_else(Vec::new, |key_hash| self.env.find_holders(*key_hash));
+            (self
+                .env
+                .list_neighbor_rates()
+                .iter()
+                .take(NEAR_NEIGHBOR_COUNT))
+            .all(|(id, _)| !holders.contains(id))
+        }
+    }
+
+    /// Whether discovery has yet to find a neighbor. A text would then cross many relays, unpaced.
+    fn is_awaiting_neighbors(&self) -> bool {
+        (self.env.peers.as_ref()).is_some_and(|peers| {
+            peers.neighbors.get_neighbors().is_empty() && !peers.neighbors.is_settled()
+        })
     }
 
     /// Whether this box is to make its neighborhood's first copy.
@@ -271,6 +303,16 @@ impl Replicator {
         if self.env.store.get_used_bytes() > 0 {
             self.pacer.charge_delta();
         }
+        // A new box knows no advertisement yet, and one that has switched its model keeps its state.
+        let is_wiped = self.env.store.get_used_bytes() == 0 && !self.env.has_previous_uptime();
+        let lost_templates = self.advertisements.list_advertisements(|_| is_wiped);
+        let lost_versions: BTreeSet<_> = lost_templates
+            .into_iter()
+            .map(|template| template.version)
+            .collect();
+        while !lost_versions.is_empty() && self.is_awaiting_neighbors() {
+            sleep(NEIGHBOR_POLL_INTERVAL).await;
+        }
         self.templates.library().wait_until_loaded().await;
         let mut planner = Planner {
             review_time: Instant::now() + self.pacer.get_debt(),
@@ -280,6 +322,7 @@ impl Replicator {
             flash_price: 0.0,
             write_price: 0.0,
             reviewed_state: None,
+            lost_versions,
         };
         let mut damage = self.env.store.subscribe_to_damage();
         loop {
@@ -439,14 +482,17 @@ impl Planner {
         let min_holder_count = LAGGING_HOLDER_SHARE * env.list_neighbor_rates().len() as f64;
         let staged_hashes = replicator.cache.lock_memory_tier().list_staged_hashes();
         let (mut total_count, mut missing_count, mut lagging_count) = (0.0, 0.0, 0.0);
-        for (key_hash, token_count, _) in
-            templates.iter().flat_map(|template| template.iter_blocks())
-        {
-            total_count += token_count as f64;
-            if !staged_hashes.contains(&key_hash) && !env.store.contains_hash(key_hash) {
-                missing_count += token_count as f64;
-                let is_lagging = env.find_holders(key_hash).len() as f64 > min_holder_count;
-                lagging_count += token_count as f64 * f64::from(is_lagging);
+        for template in templates {
+            // The neighbors may have lost their caches too.
+            let is_lost = self.lost_versions.contains(&template.version);
+            for (key_hash, token_count, _) in template.iter_blocks() {
+                total_count += token_count as f64;
+                if !staged_hashes.contains(&key_hash) && !env.store.contains_hash(key_hash) {
+                    missing_count += token_count as f64;
+                    let is_lagging =
+                        is_lost || env.find_holders(key_hash).len() as f64 > min_holder_count;
+                    lagging_count += token_count as f64 * f64::from(is_lagging);
+                }
             }
         }
         let group_bytes = replicator.cache.lock_memory_tier().capacity_bytes() as f64;
@@ -523,8 +569,9 @@ impl Planner {
             let is_withdrawn =
                 || (replicator.templates.library()).is_withdrawn(&template.version.id);
             (gain > min_gain && !is_withdrawn()).then_some(())?;
-            let is_elected = is_divided && replicator.is_elected(template);
             let mut price = self.write_price;
+            // A neighborhood may have no designated holder, or one that cannot afford the template.
+            let is_elected = (is_divided || price > 0.0) && replicator.is_elected(template);
             if is_elected {
                 price = price.min(ELECTED_PRICE_SHARE * gain / token_count as f64);
             }
@@ -533,7 +580,10 @@ impl Planner {
             (blocks.iter().any(|(.., value)| *value > min_value)).then(|| PlannedCopy {
                 gain,
                 token_count,
-                is_elected,
+                kept_token_count: (blocks.iter())
+                    .filter_map(|(_, token_count, value)| (*value >= price).then_some(token_count))
+                    .sum(),
+                is_elected: is_elected && is_divided,
                 omitted_blocks: (blocks.iter())
                     .filter_map(|(key_hash, _, value)| (*value < price).then_some(*key_hash))
                     .collect(),
@@ -553,11 +603,24 @@ impl Planner {
             let Some(PlannedCopy {
                 gain,
                 token_count,
+                kept_token_count,
                 is_elected,
                 ..
             }) = copy
             else {
                 continue;
+            };
+            let has_text = !template.is_marked()
+                || (replicator
+                    .templates
+                    .library()
+                    .get_text(&template.version.id))
+                .is_some();
+            // Only the engine paces such a copy.
+            let is_unpaced = match mode {
+                CopyMode::Complete => has_text,
+                CopyMode::Divided => false,
+                CopyMode::CatchingUp => true,
             };
             let draw_due_time = || {
                 let attempt_count = self
@@ -568,40 +631,41 @@ impl Planner {
                     Instant::now() + MIN_REVIEW_INTERVAL * (4_u32.pow(attempt_count.min(7)) - 1);
                 let draw_delay = || replicator.draw_copy_delay(template, token_count);
                 match mode {
+                    CopyMode::CatchingUp => start_time,
+                    // Only after an edit. The signers of a new template still exchange their signatures.
+                    CopyMode::Complete if has_text && template.attestations.is_empty() => {
+                        start_time
+                    }
                     CopyMode::Divided if is_elected => start_time,
                     CopyMode::Divided => start_time + draw_delay(),
-                    CopyMode::Complete | CopyMode::CatchingUp => {
-                        start_time + *common_delay.get_or_insert_with(draw_delay)
-                    }
+                    CopyMode::Complete => start_time + *common_delay.get_or_insert_with(draw_delay),
                 }
             };
+            // The saving per second of engine time, if a wait costs its square.
+            let saving =
+                (f64::from(template.use_count) + PRIOR_USE_COUNT) * kept_token_count as f64;
             // Neighbors that divide the copies should start at different ends of their common list.
             // Otherwise a common order lets them share the texts that they relay.
             let priority = match mode {
                 CopyMode::Divided => {
                     gain / token_count as f64 * replicator.env.lock_rng().random::<f64>()
                 }
-                CopyMode::Complete | CopyMode::CatchingUp => template.use_count.into(),
-            };
-            let has_text = || {
-                (replicator
-                    .templates
-                    .library()
-                    .get_text(&template.version.id))
-                .is_some()
+                _ if is_unpaced && replicator.is_presumed_holder(template) => {
+                    PRESUMED_HOLDER_FACTOR * saving
+                }
+                _ => saving,
             };
             let candidate = Candidate {
                 due_time: previous.map_or_else(draw_due_time, |previous| previous.due_time),
                 priority,
                 is_elected,
                 credit_intervals: match mode {
+                    _ if is_unpaced => None,
                     CopyMode::Divided if is_elected => Some(ELECTED_CREDIT_INTERVALS),
                     CopyMode::Divided if replicator.advertisements.is_flash_scarce() => {
                         Some(SCARCE_CREDIT_INTERVALS)
                     }
-                    CopyMode::Complete if has_text() => None,
-                    CopyMode::Complete | CopyMode::Divided => Some(CREDIT_INTERVALS),
-                    CopyMode::CatchingUp => None,
+                    _ => Some(CREDIT_INTERVALS),
                 },
             };
             self.candidates.insert(template.version, candidate);

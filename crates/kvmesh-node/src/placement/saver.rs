@@ -31,12 +31,12 @@ const PINNED_WRITE_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum CopyMode {
-    /// Every box copies every template, the most used first.
+    /// Every box copies what the write budget allows of every template.
     #[default]
     Complete,
     /// Flash or the daily budgets do not allow that, so neighbors depend on each other's copies.
     Divided,
-    /// This box is new or has lost blocks. Its neighbors have theirs, and leave it their airtime.
+    /// This box is new or has lost blocks. Only its engine paces its copies.
     CatchingUp,
 }
 

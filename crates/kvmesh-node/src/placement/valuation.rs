@@ -24,7 +24,7 @@ use crate::environment::Environment;
 use crate::policy::FetchMode;
 
 /// A template is known only once it was used, and its count is advertised in steps.
-const PRIOR_USE_COUNT: f64 = 1.0;
+pub const PRIOR_USE_COUNT: f64 = 1.0;
 /// The share of a rare template's later uses that depend on its only user's copy.
 const RESERVE_FACTOR: f64 = 0.2;
 /// Blocks that were used only once keep their value up to this share of the budget, newest first.
@@ -43,7 +43,7 @@ pub struct Valuator {
 }
 
 impl Valuator {
-    /// For boxes that all copy most of every template. They do so at the same time, and so would
+    /// For boxes that all have flash for every template. They copy at the same time, and so would
     /// all omit the same blocks if they went by each other's summaries.
     pub fn set_designated_holder_use(&self, is_used: bool) {
         (self.uses_designated_holders).store(is_used, Ordering::Relaxed);

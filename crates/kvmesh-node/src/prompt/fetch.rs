@@ -10,6 +10,7 @@ use kvmesh_core::fetch::{CostModel, Failure, Lookup, Plan, Transfer};
 use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::BlockId;
 use kvmesh_core::layout::{Layout, count_common_tokens};
+use kvmesh_core::placement::is_designated_holder;
 use kvmesh_core::template::TemplateVersion;
 use kvmesh_core::trace::{Event, PromptActivity};
 use kvmesh_net::neighbors::LinkState;
@@ -214,6 +215,18 @@ impl Fetch {
         Some(prefetch_guard)
     }
 
+    /// The nearest neighbor that copies the template before the others do. Its summary shows that
+    /// copy only once the group is saved, up to half an hour later.
+    fn find_designated_holder(&self, neighbor_rates: &[(NodeId, f64)]) -> Option<NodeId> {
+        let (advertisements, policy) = (&self.fetcher.advertisements, self.fetcher.env.policy);
+        let version = self.version.filter(|version| {
+            policy.replicates
+                && !advertisements.is_flash_scarce()
+                && advertisements.get_advertisement(version).is_some()
+        })?;
+        (neighbor_rates.iter().map(|(id, _)| *id)).find(|id| is_designated_holder(&version.id, id))
+    }
+
     fn get_shared_tokens(&self) -> &[Token] {
         &self.layout.tokens()[..self.layout.boundaries().count_shared_tokens()]
     }
@@ -222,11 +235,20 @@ impl Fetch {
 impl FetchSession<'_> {
     fn read_summaries(&mut self) {
         let fetcher = &self.fetch.fetcher;
-        self.plan.start_round(
-            self.fetch.measure_costs(),
-            &fetcher.env.list_neighbor_rates(),
-            |id| fetcher.env.find_holders(id.key.to_key_hash()),
-        );
+        let neighbor_rates = fetcher.env.list_neighbor_rates();
+        self.plan
+            .start_round(self.fetch.measure_costs(), &neighbor_rates, |id| {
+                fetcher.env.find_holders(id.key.to_key_hash())
+            });
+        if let Some(holder) = self.fetch.find_designated_holder(&neighbor_rates) {
+            let pinned_blocks = fetcher.cache.get_pinned_blocks();
+            // Every box computes a pinned block at the same time.
+            let position = (self.fetch.layout.list_shared_blocks().iter())
+                .take_while(|id| pinned_blocks.contains(&id.key.to_key_hash()))
+                .last()
+                .map_or(0, |id| id.token_range().end);
+            self.plan.add_presumed_holder(holder, position);
+        }
     }
 
     fn update_progress(&mut self) {

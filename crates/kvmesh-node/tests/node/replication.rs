@@ -104,6 +104,115 @@ fn edit_recomputes_the_templates_that_extend_it() {
     });
 }
 
+/// Starts large caches that all hold `suffixes` on the house text.
+async fn start_mesh_with_library(
+    node_count: usize,
+    house_text: &str,
+    suffixes: &[String],
+) -> TestMesh {
+    let settings = Settings {
+        cache_budget_bytes: 1_000_000_000,
+        ..Settings::default()
+    };
+    let mesh = TestMesh::start(node_count, settings).await;
+    mesh.publish_template("house", house_text).await;
+    sleep_seconds(60).await;
+    let prompts = (suffixes.iter().enumerate()).map(|(index, suffix)| {
+        mesh.ask(
+            index % node_count,
+            create_marked_request(&format!("{house_text}{suffix}")),
+        )
+    });
+    futures::future::join_all(prompts).await;
+    sleep_seconds(2400).await;
+    mesh
+}
+
+#[test]
+fn neighbors_compute_different_templates_first_after_an_edit() {
+    const NODE_COUNT: usize = 20;
+    run_simulation(async {
+        let suffixes = Vec::from_iter((0..20).map(|index| create_text(&format!("s{index}x"), 800)));
+        let mesh = start_mesh_with_library(NODE_COUNT, &create_text("old", 256), &suffixes).await;
+        let house_text = create_text("new", 256);
+        mesh.publish_template("house", &house_text).await;
+        // Each box computes 7 of the 20 templates in this time.
+        sleep_seconds(140).await;
+        let prompts = (suffixes.iter().enumerate()).map(|(index, suffix)| {
+            let (mesh, request) = (
+                &mesh,
+                create_marked_request(&format!("{house_text}{suffix}")),
+            );
+            async move {
+                sleep_seconds(3 * index as u64).await;
+                mesh.ask(NODE_COUNT - 1 - index, request)
+                    .await
+                    .sources
+                    .computed_tokens
+            }
+        });
+        let computed_counts = futures::future::join_all(prompts).await;
+        assert!(
+            computed_counts.iter().all(|count| *count < 400),
+            "computed_counts is {computed_counts:?}"
+        );
+    });
+}
+
+#[test]
+fn designated_neighbor_serves_a_copy_that_no_summary_or_rendezvous_box_shows() {
+    const NODE_COUNT: usize = 20;
+    run_simulation(async {
+        let suffixes = Vec::from_iter((0..4).map(|index| create_text(&format!("s{index}x"), 800)));
+        let mut mesh =
+            start_mesh_with_library(NODE_COUNT, &create_text("old", 256), &suffixes).await;
+        let house_text = create_text("new", 256);
+        mesh.publish_template("house", &house_text).await;
+        sleep_seconds(5).await;
+        let requester = NODE_COUNT - 1;
+        mesh.network.kill_node(requester);
+        for index in 0..requester {
+            mesh.network.get_disk(index).set_faults(DiskFaults {
+                latency: Duration::from_secs(3600),
+                ..DiskFaults::default()
+            });
+        }
+        sleep_seconds(200).await;
+        mesh.start_node_again(requester).await;
+        for suffix in &suffixes {
+            let request = create_marked_request(&format!("{house_text}{suffix}"));
+            let answer = mesh.ask(requester, request).await;
+            assert!(answer.sources.fetched_tokens > 400, "{answer:?}");
+        }
+    });
+}
+
+#[test]
+fn wiped_boxes_refill_at_the_speed_of_their_engines_although_their_neighbors_are_wiped_too() {
+    const NODE_COUNT: usize = 60;
+    run_simulation(async {
+        let suffixes = Vec::from_iter((0..40).map(|index| create_text(&format!("s{index}x"), 500)));
+        let mut mesh =
+            start_mesh_with_library(NODE_COUNT, &create_text("old", 256), &suffixes).await;
+        let wiped_indexes = NODE_COUNT / 5..NODE_COUNT;
+        for index in wiped_indexes.clone() {
+            mesh.network.kill_node(index);
+            for directory in ["blocks/", "templates/", "state/"] {
+                mesh.network.get_disk(index).delete_files(directory);
+            }
+            mesh.start_node_again(index).await;
+        }
+        sleep_seconds(200).await;
+        let compute_times_s = Vec::from_iter(
+            wiped_indexes.map(|index| mesh.nodes[index].get_status().background_compute_s.round()),
+        );
+        assert!(
+            compute_times_s.iter().all(|time_s| *time_s > 170.0),
+            "compute_times_s is {compute_times_s:?}"
+        );
+    });
+}
+
 #[test]
 fn background_work_yields_to_a_prompt() {
     run_simulation(async {
