@@ -31,7 +31,7 @@ So no order helps the slowest 1 % after a wipe: they arrive before the engine ha
 1. While flash suffices, designated holders replace elections down to a write coverage of 10 %, instead of 60 %. A copy of a local text then waits for no budget. An elected copy stays exempt from most of the write price, because a small mesh can lack a designated holder.
 2. The order is uses × the tokens that the box will keep, times ten for a designated template without a near holder.
 3. A prompt asks its nearest designated neighbor, unless a summary shows a holder of a similar rate. That takes one contact, and leaves two for a rendezvous box and its hint.
-4. A box that starts without blocks and state, but with advertisements, has lost those templates. It waits for its neighbors, and then only its engine paces it. This needs no timer, and does not apply to a new building or a model switch.
+4. A box that starts without blocks and state, but with advertisements, has lost those templates. It waits for its first neighbor, and then only its engine paces it. This needs no timer, and does not apply to a new building or a model switch.
 
 ## Results
 
@@ -52,12 +52,15 @@ Cells are the slowest 1 % / the p99 / the slowest 5 %. Packets are the control p
 | | 1 to 3 | 18.2 / 13.5 / 12.0 | 124 | 129 | 5.6 |
 | `wipes-90`, small, seed 1 | None | 11.2 / 10.0 / 8.1 | 191 | 421 | 17.5 |
 | | 2 to 4, with designated templates always first | 10.5 / 9.4 / 7.1 | 106 | 527 | 23.2 |
+| | That, waiting for eight neighbors instead of one | 11.2 / 10.4 / 7.8 | 121 | 480 | 18.4 |
+| The same, seed 2 | None | 12.2 / 8.8 / 7.9 | 183 | 427 | 16.2 |
+| | All | 11.8 / 8.4 / 7.4 | 101 | 532 | 23.1 |
 | `wipes-90`, 600 boxes, seed 201 | None | 15.4 / 11.1 / 9.8 | 307 | 1,281 | 33.9 |
 | | All | 15.1 / 10.5 / 8.9 | 181 | **1,539** | **47.6** |
 | `default-cache`, 600 boxes, seed 1 | None | 5.8 / 1.29 / 2.0 | 7 | 214 | 2.6 |
 | | All | 5.8 / 1.29 / 2.0 | 7 | 218 | 2.6 |
 
-`default-cache` has a p99 excess of 0.79 s. No run had a violation. Changes 1, 2 and 4 were separated only in the model. The refill's cost is its texts: wiped boxes compute for 90 % of the peak instead of 14 %, and pull seven times as many.
+`default-cache` has a p99 excess of 0.79 s. No run had a violation. Changes 1, 2 and 4 were separated only in the model. The refill's cost is its texts: wiped boxes compute for 90 % of the peak instead of 14 %, and send seven times as many packets for texts. Waiting for eight neighbors saves most of the first minutes' extra airtime, but gives up much of the gain.
 
 ## What stands in the way
 

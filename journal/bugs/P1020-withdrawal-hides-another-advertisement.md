@@ -8,4 +8,4 @@
 
 **Cost.** Memory for the duplicates, and a scan of the slots when a template's advertisement ends.
 
-**Test.** That test, which failed without the fix, and `withdrawal_by_one_of_two_advertisers_leaves_the_other_advertisement`.
+**Test.** `withdrawal_by_one_of_two_advertisers_leaves_the_other_advertisement`. The first test passed with the fix, and that delay has since returned. The second advertiser was inferred, not traced.
