@@ -58,6 +58,10 @@ struct Entry {
 }
 
 impl Entry {
+    fn is_uncertified(&self) -> bool {
+        self.text.is_some() && self.certificate.is_none()
+    }
+
     fn merge_fetched_digests(&mut self, digests: FetchedDigests) {
         for (block, signers) in digests {
             (self.fetched_digests.entry(block).or_default()).extend(signers);
@@ -161,6 +165,24 @@ impl Library {
             }
             false
         });
+    }
+
+    /// Writes the text `id` at once if it has no certificate. After a crash, only the text identifies its saved blocks.
+    pub fn save_uncertified_text(&self, id: TemplateId) {
+        self.update_entry(id, |entry| {
+            let is_uncertified = entry.as_ref().is_some_and(Entry::is_uncertified);
+            if is_uncertified {
+                self.text_marked.notify_one();
+            }
+            is_uncertified
+        });
+    }
+
+    pub fn list_uncertified_texts(&self) -> Vec<(TemplateId, Arc<TemplateText>)> {
+        (self.state.lock().entries.iter())
+            .filter(|(_, entry)| entry.is_uncertified())
+            .filter_map(|(id, entry)| Some((*id, entry.text.clone()?)))
+            .collect()
     }
 
     /// Keeps a text that a prompt of this box has marked, and undoes its withdrawal.

@@ -132,6 +132,9 @@ impl TemplateRegistry {
                 .mark_text(id, whole_text_id, &template.text, is_registered, now_s);
         } else {
             self.library.insert_text(id, &template.text, now_s);
+            if is_marked {
+                self.library.save_uncertified_text(id);
+            }
         }
         if is_new {
             self.remove_expired_texts();

@@ -99,13 +99,19 @@ impl WithheldTemplates {
     }
 
     /// The marked texts that may have one of `keys`: those with a certificate of one, on the current
-    /// base, and this box's own, which a crash or an edit may have left without a certificate.
+    /// base, and this box's own and the named ones, which a crash or an edit may have left without a certificate.
     fn list_candidate_texts(
         &self,
         keys: &BTreeSet<BlockKey>,
     ) -> BTreeMap<TemplateId, Arc<TemplateText>> {
         let (library, fingerprint) = (self.templates.library(), &self.env.key_space.fingerprint);
         let mut texts = BTreeMap::from_iter(library.list_marked_texts());
+        texts.extend(
+            (library.list_uncertified_texts().into_iter()).filter(|(_, text)| {
+                (self.templates.join_text(text))
+                    .is_some_and(|(text, _)| self.templates.is_named_by_other_box(&text))
+            }),
+        );
         for (version, text, certified_keys) in library.list_covering_templates(keys) {
             let published_count = (self.templates.get_published_index())
                 .count_matching_blocks(fingerprint, &certified_keys);

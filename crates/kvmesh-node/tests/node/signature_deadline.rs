@@ -292,3 +292,49 @@ fn edit_of_the_last_word_recomputes_the_extensions_without_their_rendezvous_boxe
         assert!(answer.sources.count_cached_tokens() > 600, "{answer:?}");
     });
 }
+
+#[test]
+fn withdrawal_ends_the_advertisement_of_a_fourth_verifier() {
+    run_simulation(async {
+        let text = create_text("word", 300);
+        let (verifiers, user) = (rank_verifier_indexes(NODE_COUNT, &text), find_user(&text));
+        let mesh = TestMesh::start(NODE_COUNT, create_settings()).await;
+        let list_advertisers = || {
+            let records = (mesh.get_mesh(user)).get_records(MemberTopic::TemplateAdvertisement);
+            let records = records.iter().filter(|record| !record.body.is_empty());
+            Vec::from_iter(records.map(|record| record.signer))
+        };
+        let _completions = Vec::from_iter(
+            (verifiers[..3].iter())
+                .map(|index| mesh.nodes[*index].submit(create_long_private_request())),
+        );
+        mesh.ask(user, create_marked_request(&text)).await;
+        sleep_seconds(2 * CATALOG_DEADLINE_S).await;
+        assert_eq!(list_advertisers(), [mesh.get_id(verifiers[3])]);
+        mesh.nodes[user].withdraw_text(&text);
+        sleep_seconds(10).await;
+        assert_eq!(list_advertisers(), []);
+    });
+}
+
+#[test]
+fn named_text_is_signed_after_a_crash_that_follows_its_first_use() {
+    run_simulation(async {
+        let text = create_text("word", 300);
+        let user = find_user(&text);
+        let mut mesh = TestMesh::start(NODE_COUNT, create_settings()).await;
+        mesh.name_text(0, &text).await;
+        sleep_seconds(60).await;
+        // No verifier advertises the text, as after a power cut of the building.
+        let others = Vec::from_iter((0..NODE_COUNT).filter(|index| *index != user));
+        (others.iter()).for_each(|index| mesh.network.kill_node(*index));
+        mesh.ask(user, create_marked_request(&text)).await;
+        sleep_seconds(1).await;
+        mesh.restart_node(user).await;
+        for index in others {
+            mesh.start_node_again(index).await;
+        }
+        sleep_seconds(4 * CATALOG_DEADLINE_S).await;
+        assert!(is_listed(&mesh, user, 0, &text));
+    });
+}

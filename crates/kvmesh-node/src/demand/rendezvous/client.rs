@@ -11,7 +11,7 @@ use kvmesh_core::identity::NodeId;
 use kvmesh_core::key::{BlockKey, KeyHash};
 use kvmesh_core::template::{Advertisement, TemplateVersion};
 use kvmesh_core::trace::LookupId;
-use kvmesh_net::mesh::Urgency;
+use kvmesh_net::mesh::{MemberTopic, Urgency};
 use kvmesh_net::transport::{Priority, Service};
 use kvmesh_platform::lookup_scope::run_in_lookup;
 use parking_lot::Mutex;
@@ -65,8 +65,21 @@ impl RendezvousClient {
     }
 
     pub async fn report_withdrawal(&self, version: TemplateVersion) {
-        for verifier in self.trust.select_advertisers(version.anchor) {
-            self.call_rendezvous(verifier, version, 0, RequestKind::Withdraw)
+        let mut receivers = self.trust.select_advertisers(version.anchor);
+        // Any box that signed the text may advertise it. One that names this box learns nothing new.
+        let records = (self.env.mesh.iter())
+            .flat_map(|mesh| mesh.get_records(MemberTopic::TemplateAdvertisement));
+        for record in records {
+            if let Ok(template) = decode::<Advertisement>(&record.body)
+                && (template.version.id, template.sponsor)
+                    == (version.id, Some(self.env.local_id()))
+                && !receivers.contains(&record.signer)
+            {
+                receivers.push(record.signer);
+            }
+        }
+        for receiver in receivers {
+            self.call_rendezvous(receiver, version, 0, RequestKind::Withdraw)
                 .await;
         }
     }
