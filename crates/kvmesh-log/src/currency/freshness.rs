@@ -63,11 +63,11 @@ pub struct Freshness {
     /// The times from which [`LogAges`] count.
     zone_time: Option<Instant>,
     site_time: Option<Instant>,
-    /// Of the last start or pause. A suspend stops the clock, so earlier times tell no age.
+    /// Of the last start or pause. A suspend stops the clock, so earlier times tell no age. An unknown
+    /// age counts from it, but is not relayed, or else restarts would keep a whole zone current.
     reset_time: Instant,
-    /// No log expires within [`MAX_LOG_AGE`] of it. It is not relayed, or else restarts would keep a
-    /// whole zone current.
-    grace_time: Instant,
+    /// When the zone last had a box of 0.8.0. No log expires within [`MAX_LOG_AGE`] of it.
+    upgrade_time: Option<Instant>,
     /// Of the start of the last read.
     pub(super) attempt_time: Instant,
     has_verified_log: bool,
@@ -82,7 +82,7 @@ impl Freshness {
             zone_time: None,
             site_time: None,
             reset_time: now,
-            grace_time: now,
+            upgrade_time: None,
             attempt_time: now,
             has_verified_log: false,
             has_poll: false,
@@ -90,15 +90,16 @@ impl Freshness {
     }
 
     pub fn set_role(&mut self, role: ZoneRole, now: Instant) {
-        if !self.role.is_zone_upgraded {
-            self.grace_time = now;
+        let had_old_member = self.upgrade_time.is_some() && !self.role.is_zone_upgraded;
+        if had_old_member || !role.is_zone_upgraded {
+            self.upgrade_time = Some(now);
         }
         self.role = role;
     }
 
     pub(super) fn record_pause(&mut self, now: Instant) {
         (self.zone_time, self.site_time) = (None, None);
-        (self.reset_time, self.grace_time) = (now, now);
+        self.reset_time = now;
     }
 
     pub(super) fn record_attempt(&mut self, now: Instant) {
@@ -173,13 +174,14 @@ impl Freshness {
         };
         LogAges {
             zone_age_s: compute_age_s(self.zone_time),
-            site_age_s: compute_age_s(self.site_time),
+            // After 18 hours it saturates, because a started box would give `None` a grace period.
+            site_age_s: compute_age_s(self.site_time).or(self.site_time.and(Some(u16::MAX))),
         }
     }
 
     pub fn has_expired(&self, now: Instant) -> bool {
-        let time = self.zone_time.min(self.site_time);
-        let time = time.map_or(self.grace_time, |time| time.max(self.grace_time));
+        let time = (self.zone_time.min(self.site_time)).unwrap_or(self.reset_time);
+        let time = time.max(self.upgrade_time.unwrap_or(time));
         self.role.is_zone_upgraded && now - time > MAX_LOG_AGE
     }
 

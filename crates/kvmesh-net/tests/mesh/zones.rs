@@ -367,6 +367,22 @@ fn zone_without_its_cable_stops_calling_its_text_current() {
     });
 }
 
+/// Bug W1060.
+#[test]
+fn box_that_starts_in_an_expired_zone_flags_its_text() {
+    run_with_seeds(async |seed| {
+        let mut cluster = start_site(seed).await;
+        sleep_seconds(300).await;
+        (cluster.network).apply_fault(&LinkFault::Partition(EAST.collect()));
+        sleep_seconds(901).await;
+        start_zone_box(&mut cluster, EAST.start).await;
+        expect_responses(&cluster, EAST, requests::Response::NotCurrent, 2).await;
+        cluster.network.apply_fault(&LinkFault::Heal);
+        sleep_seconds(90).await;
+        expect_responses(&cluster, EAST, requests::Response::Current, 0).await;
+    });
+}
+
 /// Bug P820.
 #[test]
 fn superseded_entry_does_not_cross_before_its_text() {

@@ -150,3 +150,19 @@ fn response_without_ages_has_the_encoding_of_the_previous_release() {
         assert_eq!(decode::<WithAges<u8>>(&bytes).unwrap().ages, ages);
     }
 }
+
+/// Bug W1060.
+#[test]
+fn started_box_adopts_an_expired_site_age_of_any_length() {
+    for outage_duration in [2 * MAX_LOG_AGE, 100 * MAX_LOG_AGE] {
+        let start_time = Instant::now();
+        let mut peer = create_freshness(false, true, start_time);
+        peer.record_gateway_ages(None, start_time);
+        let now = start_time + outage_duration;
+        let mut freshness = create_freshness(false, true, now);
+        freshness.record_read(now);
+        assert!(!freshness.has_expired(now));
+        freshness.record_ages(peer.get_ages(now), now);
+        assert!(freshness.has_expired(now), "{outage_duration:?}");
+    }
+}
