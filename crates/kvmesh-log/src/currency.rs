@@ -167,6 +167,11 @@ impl CurrencyTracker {
         self.currency
     }
 
+    /// Returns the time of the last start, pause, outage or first set.
+    pub fn get_event_time(&self) -> Instant {
+        self.event_time
+    }
+
     /// Whether responses may call the templates current. Unlike [`Self::currency`], it causes no wait.
     pub fn are_templates_current(&self, now: Instant) -> bool {
         self.currency == Currency::Current

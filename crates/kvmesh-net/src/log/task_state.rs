@@ -44,13 +44,14 @@ pub(super) struct SharedMerges {
     pub read_pacer: ReadPacer,
 }
 
-/// A member's merges with boxes outside its sets, once per start.
+/// A member's merges with boxes outside its sets, once per start, pause or outage.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum WitnessCheck {
     #[default]
     Idle,
     Running,
-    Finished,
+    /// Has the time of the event that it covers.
+    Finished(std::time::Instant),
 }
 
 /// The pushes that await their acknowledgement.

@@ -498,6 +498,38 @@ fn box_that_returns_with_the_former_members_learns_of_the_recovery_in_its_first_
     });
 }
 
+/// Bug W1061. The members have already asked their witnesses after their start.
+#[test]
+fn box_that_resumes_with_the_former_members_learns_of_the_recovery_in_its_first_read() {
+    run_simulation(async {
+        let mut cluster = start_cluster(5).await;
+        add_boxes(&mut cluster, 4).await;
+        cluster.start_boxes(&[0, 1, 2, 3, 4, 5]).await;
+        expect_current_text(&cluster.meshes[5], "old").await;
+        let _tasks = Vec::from_iter((0..6).map(|index| {
+            let detection = cluster.meshes[index].currency().detect_short_pauses();
+            cluster.network.run_on_node(index, detection)
+        }));
+        sleep_seconds(60).await;
+        (0..6).for_each(|index| cluster.network.pause_node(index));
+        (cluster.network).apply_fault(&LinkFault::Partition((0..6).collect()));
+        let mesh = &cluster.meshes[6];
+        cluster.operator.recover_quorum(mesh).await.unwrap();
+        cluster.publish_template(6, "new").await.unwrap();
+        sleep_seconds(600).await;
+        (0..6).for_each(|index| cluster.network.resume_node(index));
+        // The first requests to the new members are lost.
+        let heal_partition = async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            cluster.network.apply_fault(&LinkFault::Heal);
+        };
+        tokio::join!(
+            expect_current_text(&cluster.meshes[5], "new"),
+            heal_partition
+        );
+    });
+}
+
 #[test]
 fn former_and_new_members_that_start_together_do_not_wait_for_each_other() {
     run_simulation(async {

@@ -272,12 +272,16 @@ impl Log {
         }
     }
 
-    /// Makes a started member ask its witnesses for `reader`, which asks none. Its responses are
-    /// flagged meanwhile, not delayed, because two members can be each other's witnesses.
+    /// Makes a member that is not current ask its witnesses for `reader`, which asks none. Its responses
+    /// are flagged meanwhile, not delayed, because two members can be each other's witnesses.
     pub(in crate::log) fn start_witness_check(&self, reader: NodeId) {
-        if *self.inner.witness_check.lock() != WitnessCheck::Idle
-            || self.inner.currency.is_current()
-        {
+        if self.inner.currency.is_current() {
+            return;
+        }
+        let event_time =
+            (self.inner.currency).access_tracker(|tracker, _| tracker.get_event_time());
+        let finished_state = WitnessCheck::Finished(event_time);
+        if [WitnessCheck::Running, finished_state].contains(&self.inner.witness_check.lock()) {
             return;
         }
         let active = self.get_active_sets();
@@ -291,7 +295,7 @@ impl Log {
             let _exemption = log.transport().create_breaker_exemption();
             let merges = join_all(witnesses.into_iter().map(|id| log.merge_with(id)));
             _ = timeout(MAX_GRACE_PERIOD, merges).await;
-            *log.inner.witness_check.lock() = WitnessCheck::Finished;
+            *log.inner.witness_check.lock() = finished_state;
         });
     }
 
