@@ -14,7 +14,7 @@
 
 **The [first attempt](../quorum-evidence.md#only-all-three-make-a-box-current)** always required all three, waited only for the grace period, and also stopped rollouts and gateways. With the expiry of W403, it would have flagged every box 15 minutes after one member had failed.
 
-**Cost.** If one of three members is off and another restarts, that one flags its answers, unknown names get a 503, and the other boxes flag theirs within 15 minutes. Its first request waits about 1.5 s. The third member's return or `quorum update` ends that.
+**Cost.** If one of three members is off and another restarts, that one flags its answers, unknown names get a 503, and the other boxes flag theirs within 15 minutes. Its first request waits about 1.5 s. The third member's return or `quorum update` ends that. In a building of only three boxes that command fails after a power cut, as in 0.8.0, and `revoke` ends it.
 
 **What remains.** A command's read still ends with any two ([W1040](W1040-command-reads-two-of-three.md)). A card that is restored, and verified, between the two acknowledgements of one handover is not covered, and not in the model.
 
