@@ -33,7 +33,7 @@ If most of a quorum, the first zone or all of a zone's listed gateways are off, 
 
 The periodic reads shifted a case of the fuzzer, which showed [P1041](P1041-suspended-reads-wait-twice.md).
 
-**What remains.** The 15 minutes. In a zone without its cable they start again if [all its boxes](W1060-restart-in-an-expired-zone.md) start or resume together. A new gateway relays ages only once a command has listed it. A former set that a [recovery](../quorum-evidence.md#what-remains) has replaced renews its own side.
+**What remains.** The 15 minutes. In a zone without its cable they [start again](W1060-restart-in-an-expired-zone.md) for a box that starts or resumes, unless a peer has a site age. A new gateway relays ages only once a command has listed it. A former set that a [recovery](../quorum-evidence.md#what-remains) has replaced renews its own side.
 
 **Tests.** `side_without_a_quorum_flags_its_text_without_a_wait_until_it_reconnects` and `zone_without_its_cable_stops_calling_its_text_current` fail without the expiry.
 `no_history_makes_an_age_lower_than_the_true_one` checks all histories of six events, and `ages_of_a_connected_mesh_stay_below_half_of_the_limit` a healthy mesh.
