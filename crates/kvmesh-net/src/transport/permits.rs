@@ -64,11 +64,12 @@ impl Transport {
     }
 
     /// Uses up the permit of a full-size datagram of [`Priority::Expedited`], for a caller that sends
-    /// it itself.
+    /// it itself, to a member that may be off.
     pub async fn yield_to_congestion(&self) {
         let permit = self.acquire_permit(None, Priority::Expedited).await;
         self.lock_congestion_state()
             .record_request(permit, MAX_DATAGRAM_BYTES);
+        self.wait_for_search_budget().await;
     }
 
     /// For a message to `peer` that its sender repeats.

@@ -25,6 +25,8 @@ struct Admission {
     time: Instant,
     /// Spreads the next admissions of boxes that sent at the same time.
     jitter_factor: f64,
+    /// Whether the peer has had only one message since its last datagram.
+    is_first_message: bool,
 }
 
 pub(super) struct SilenceBudget {
@@ -63,11 +65,14 @@ impl SilenceBudget {
     /// Returns false if a message to `peer` must count as lost.
     pub fn admit_message(&mut self, peer: NodeId, is_neighbor: bool, load: Backpressure) -> bool {
         let now = Instant::now();
-        if let Some(admission) = self.admissions.get(&peer) {
+        if let Some(admission) = self.admissions.get_mut(&peer) {
             if now - admission.time < ADMISSION_LIFETIME {
+                admission.is_first_message = false;
                 return true;
             }
-            if now - admission.time < load.backoff.mul_f64(admission.jitter_factor) {
+            // One lost packet is no evidence that a neighbor is off.
+            let is_silent = !(is_neighbor && admission.is_first_message);
+            if is_silent && now - admission.time < load.backoff.mul_f64(admission.jitter_factor) {
                 return false;
             }
         }
@@ -75,10 +80,10 @@ impl SilenceBudget {
             return false;
         }
         if !is_neighbor {
+            if self.is_search_blocked(load) {
+                return false;
+            }
             if self.silent_members.len() == MAX_SILENT_MEMBER_COUNT {
-                if now - self.silent_members[0].1 < load.compute_search_period() {
-                    return false;
-                }
                 self.silent_members.pop_front();
             }
             self.silent_members.push_back((peer, now));
@@ -87,11 +92,19 @@ impl SilenceBudget {
         true
     }
 
+    /// Whether a further peer that is no neighbor would get no admission.
+    pub fn is_search_blocked(&self, load: Backpressure) -> bool {
+        load.is_stalled
+            || (self.silent_members.len() == MAX_SILENT_MEMBER_COUNT
+                && self.silent_members[0].1.elapsed() < load.compute_search_period())
+    }
+
     /// Begins an admission, whatever the backpressure.
     pub fn admit_peer(&mut self, peer: NodeId) {
         let admission = Admission {
             time: Instant::now(),
             jitter_factor: self.rng.random_range(0.75..1.25),
+            is_first_message: !self.admissions.contains_key(&peer),
         };
         self.admissions.insert(peer, admission);
         self.deferred_peers.remove(&peer);
@@ -133,6 +146,18 @@ mod tests {
             assert_eq!(count_admissions(&mut budget, 50, AFTER_STALL), 1);
             let idle = Backpressure::default();
             assert_eq!(count_admissions(&mut budget, 100, idle), 50);
+        });
+    }
+
+    #[test]
+    fn neighbor_with_one_unanswered_message_needs_no_backoff() {
+        run_simulation(async {
+            let mut budget = SilenceBudget::new(StdRng::seed_from_u64(1));
+            for is_expected in [true, true, false] {
+                let is_admitted = budget.admit_message(PublicKey([1; 32]), true, AFTER_STALL);
+                assert_eq!(is_admitted, is_expected);
+                sleep(ADMISSION_LIFETIME).await;
+            }
         });
     }
 
