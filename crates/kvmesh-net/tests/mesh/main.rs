@@ -1,6 +1,7 @@
 //! Membership and record replication in virtual time.
 
 mod addresses;
+mod backpressure;
 mod broadcast;
 mod catch_up;
 mod cluster;
