@@ -40,7 +40,7 @@ Both trackers have no I/O. `currency/histories.rs` checks the first after every 
 | The same, 3 | 0.31 / 5.5 / 23 | 0.33 / 7.0 / 28 | 5.1, now 6.5 |
 
 The median is unchanged. The p90 is 0.5 to 2.2 s higher in all four pairs, which is more than a tenth in three. Seeds differ by more than that, and each p90 rests on about 13 prompts.
-The cause was not found, and the build had other fixes too. The only new packets of these fixes after a power cut are the members' requests to two other boxes, so first compare more seeds with `WITNESS_COUNT` at 0.
+A [later comparison](bugs/H44-staggered-boot-under-hwmp.md) found such differences between any two builds, and 0.1 s from the members' requests to two other boxes.
 
 ## What remains
 

@@ -1,24 +1,26 @@
-# H264: Under 802.11s, a power cut soon after many first joins collapses the channel
+# H264: Under 802.11s, silence caused more requests, which kept the channel flooded
 
-**Open. Found by** the fuzzer with 600 boxes and `--routing hwmp`, in seed 63010. With free routes, the seed passes.
+**Partly fixed. Found by** the fuzzer with 600 boxes and `--routing hwmp`, in seed 63010. S413 (seed 70103), H463 and most of P420 have the same cause.
 
-**How it shows.** 58 boxes first join, in part during a partition, and 62 lose a fifth of their packets. All boxes restart together 145 s after the joins.
-320 s later, and 200 s after the last fault, boxes still lack neighbors, members, a revocation and edits. Without the joins there is no violation, nor with the joins and the power cut alone.
+**How it showed.** 58 boxes first join, and all boxes restart together 145 s later. 200 s after the last fault, boxes still lacked neighbors, members, a revocation and edits.
 
-**Cause.** A log of the requests to boxes out of range counted each pair at most once in 3 s. About 70 floods a second fill the channel.
+**Cause.** The new boxes have no stored neighbors, so nothing paced their searches, which reached 1,770 requests a second. About 70 floods a second fill the channel.
+The other boxes took that for a partition, and asked all members too, 12,400 times a second. Boxes with sharing off have no neighbors either (H463). Retries to boxes that are off began the same in other seeds.
 
-| About this many seconds after the start | 1 | 5 | 10 | 20 | 50 |
-| --- | --- | --- | --- | --- | --- |
-| The searches of the 58 boxes, per second | 80 | 340 | 1,370 | 1,770 | 590 |
-| Those of the others | 22 | 49 | 68 | 2,260 | 12,400 |
+**Fix.** [The send queue's stalls limit all messages to silent peers.](../backpressure.md) A local period for boxes without neighbors had only postponed the collapse by 12 s.
 
-The new boxes have no stored neighbors, so neither the [local period](H20-power-cut-under-hwmp.md) nor the pacing of first contacts applies to them, and their searches double at once.
-Each radio then sends a flood a second for minutes. The other boxes take the flooded channel for a partition, and ask all members too. Boxes with sharing off have no neighbors either; many of those were not tried.
+**Cost.** For up to a minute after a long stall, a box finds the members of a sparse partition later, and its background traffic is slower.
 
-**Tried.** A box without neighbors got the local period too, in which it repeated its first four requests and added a member every 4.5 s. All mesh tests passed.
-Their rate stayed between 44 and 450 a second for 12 s. But 23 of them had then heard nobody, so they asked all members, and the channel collapsed as before. It was not kept.
-The searches that follow a loss of links have no local period either, and the circuit breaker is off for the first minute. A fix probably needs one limit on new destinations for all of these, which costs the deadlines in sparse partitions.
+**Tests.** Each fails without the signal:
 
-Seeds 63011 and 63012 have catalogs that are 2 to 36 s late after mass resumptions and power cuts, like [H44](H44-staggered-boot-under-hwmp.md).
+- `retries_to_boxes_that_are_off_leave_the_channel_to_the_others`: 587 blocks were missing from catalogs after a minute.
+- `boxes_without_neighbors_stop_searching_after_a_power_cut`: 5,700 packets/s, against at most 500.
+- `starting_box_that_all_others_ask_finds_its_neighbors_first`: 163 s.
 
-**Test.** `test_known_issue[H264]`, which is that seed's first 370 s.
+## Open
+
+The channel recovers, but [path discoveries fill it for 30 s](../backpressure.md#what-remains) after half or all of the boxes start, so a few catalogs take up to 45 s.
+If a quarter of the boxes also have links of 0.5 Mbps, thousands take up to two minutes (seeds 80001 and 80009).
+
+`test_known_issue[H264]` is the first 370 s of seed 63010. In its last runs, the worst catalog took 27 to 39 s instead of 93 s, and a joining box got the revocation after 59 to 74 s ([S28](S28-late-revocations.md)).
+Three to nine boxes are still downloading members at its end, which is 53 s after the last start. The whole seed had one violation, a catalog of 39 s.

@@ -24,4 +24,19 @@ One run each, with SmolLM2's profile; none had a violation:
 | `staggered_power_cut`, whose prompts all select a published template, with 3 boxes off | 0.47 / 5.8 / 18 |
 | The same with 120 off | 0.39 / 4.7 / 23 |
 
+**Backpressure does not change this.** The channel is full of floods for boxes that have yet to boot, and each box has sent its share before its [backoff](../backpressure.md) exceeds the 12 s between admissions.
+A traced request took 3 to 4 s across the building. The wait for the read in `staggered_power_cut`, with a history of 200 s, as p90 / maximum in seconds, one run each:
+
+| Seed | Without the budget | With it | With it, and `WITNESS_COUNT` at 0 |
+| --- | --- | --- | --- |
+| 1 | 3.4 / 9.8 | 4.1 / 11.1 | 3.5 / 10.1 |
+| 2 | 9.6 / 26.5 | 10.2 / 30.4 | 9.6 / 25.7 |
+| 3 | 5.6 / 26.3 | 5.7 / 27.5 | 6.2 / 24.6 |
+| 4 | 3.2 / 20.3 | 3.4 / 23.1 | 3.6 / 15.7 |
+
+The witnesses cost 0.1 s at the mean of the p90, and 4 s at that of the maximum. Seed 3 had a p90 of 5.4 to 8.0 s on four builds that differed only in the rules of backpressure.
+So the rise of 0.5 to 2.2 s [since 0.8.0](../quorum-evidence.md#the-wait-after-a-power-cut) is within the variation between any two builds, and not the witnesses'.
+
+The script's 2 s cannot be met by its first prompts, which arrive 2 s after the first boot, when no quorum runs. Those after the last boot still wait up to 9 s, which no physical limit forces.
+
 **Tests.** `staggered_boots_with_dead_boxes_cause_few_path_discoveries` has 200 boxes. `staggered_power_cut.py` fails while a prompt waits over 2 s for its quorum read.

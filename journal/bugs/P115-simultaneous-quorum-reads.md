@@ -79,4 +79,9 @@ Only requests that waited for the boot are simultaneous. So the budget now start
 | **4, accruing to 15** | 0.43 / 0.44 / 2.2 | 0.43 / 0.51 / 2.4 | 0.45 / 0.55 / 4.3 | 15.8 / 26.4 |
 
 On 600 processes, five runs each then had a TTFT p50 / p90 / maximum of 0.46 / 0.49 / 16.5 s with 3 off, and 0.46 / 0.46 / 25.8 s with 120. `power-cut` under `hwmp` went from a p90 of 4.9 s (two seeds) to 1.8 s (three).
-If all 600 requests came in one instant ten seconds after the start, they would probably wait as before the fix. That was not run.
+
+## With backpressure
+
+With the [send queue's signal](../backpressure.md), this bug's test has a median of 16.5 s and a maximum of 29.5 s, as before. If all 600 requests come in one instant ten seconds after the start (H462), they take 15.2 and 28.0 s, so the accrued permits restore no collapse. One run each.
+
+The 7,800 needed requests take 10 s on relays that carry 800 a second. So the median is three times its limit of 5 s, and the maximum three times 10 s.

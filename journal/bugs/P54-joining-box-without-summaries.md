@@ -22,3 +22,5 @@ Of the other 16 saved large cases, one showed S28, and two had late signatures, 
 **Still open.** On 45741f2 and 4a4ab92, the second case fails again: during the joins, node 0 has a neighbor's block after 38 s. It was not traced, so it may have another cause.
 
 On 3221e329, that case has at least three late catalogs, and the worst takes 55 s. They were not traced.
+
+With [backpressure](../backpressure.md), which also limits the loss probes, three catalogs were late, and the worst took 43 s. So the probes were not the cause, or not the only one.

@@ -79,4 +79,10 @@ A limit that tells a collapse from a busy channel within ten seconds would be ne
 The relays' queues, which the other boxes fill, are what delays them. With the handshake's revocations the known issue still takes 193 s, and `join-path-loses-95-percent`, in which 62 boxes join, 108 s.
 An idle path that loses 97.5 % is within the deadline for at least 95 of 100 joins. Wi-Fi's voice category could take a join past those queues, but the link model has one queue per link, so that was not built.
 
-**Test.** `test_known_issue[S28]`.
+## Shortened: backpressure
+
+The [send queue](../backpressure.md) now shows the collapse, and slows retries and loss probes. The probes had been 80 % of the relays' drops, although fewer of them alone had not helped.
+The known issue's case takes 76 s instead of 193 s. Its seeds 1 to 10 take 45 to 93 s, and six meet the deadline. In the slowest, the channel was free after 45 s, and the repeated packets of the six joins then filled a relay's queue.
+Of the 58 boxes that join in H264's case, one took up to 74 s.
+
+**Tests.** `loss_probes_keep_their_rate_only_on_a_fast_channel`, and `test_known_issue[S28]`.
