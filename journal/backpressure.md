@@ -63,7 +63,25 @@ so the paths to its neighbors waited for up to two minutes. It now pings them on
 
 ## Results
 
-RESULTS
+`kvmesh-lab fuzz --nodes 600 --routing hwmp --seeds 82000..82020`, which were not tuned on: **16 of 20 have no violation.** The other four have only late catalogs. 0.8.0 passed 12 of 20 other seeds.
+
+| Seed | Worst catalog (s); late ones | When |
+| --- | --- | --- |
+| 82002 | 179; 2,927 | A power cut while 200 boxes have links of 0.5 Mbps that lose 20 % |
+| 82012 | 96; 1,545 | A power cut while 138 have such links, without loss |
+| 82009 | 65; 219 | The same with 196 |
+| 82018 | 32; 1 | After a start of 64 boxes. The channel was flooded for its last 6 s; the 24 s before were not traced |
+
+An earlier build passed 7 of the seeds 80000 to 80010, of which two failed like 82012. The worst revocation of seed 70103 took 62 s instead of 178 s (S413).
+`deltas-to-boxes-that-are-off` passes in 22 s on a restarted mesh, but **still fails as saved:** 25 catalogs take up to 35 s, against 58 s in 0.8.0. All 375 running boxes ask a rendezvous box that is off, which causes up to 94 floods a second before any has seen a stall.
+
+| Cost, one run each | Without stalls | With them |
+| --- | --- | --- |
+| `default-cache`, seed 201: p99 excess (s); packets/s in the busiest five minutes | 0.85; 230.4 | 0.85; 230.4 |
+| [Staggered boot](bugs/H44-staggered-boot-under-hwmp.md), mean p90 of four seeds' waits for a read (s) | 5.5 | 5.9 |
+
+1,000 boxes had current catalogs 27 and 30 s after outages of all radios of 10 and 40 s (P472). 0.8.0 took 35 s after one of a minute.
+The neighbor searches after mass wipes obey the signal, but their airtime was not measured again.
 
 ## What remains
 
@@ -71,6 +89,7 @@ A flood of 600 radios takes 0.29 s of airtime, and the building carries about 21
 
 **After a power cut,** one flood per box would give every radio every path, in 9 s. About 2,000 occur, in 30 s. A flood teaches only the path to its source, so a box that others look for stays unknown until it has to look for one itself.
 With a share f of unknown boxes, a contact floods with a probability of about 2f, and ends that state with one of f². For n contacts that sums to 1,200 × ln(1 + n / 600) floods, which is 2,000 for 2,500 contacts.
-The same follows a start of half of the boxes. **So the remaining failures are three times above the physical limit, and not at it.** With a quarter of the boxes at 0.5 Mbps, the channel carried only 25 to 45 floods a second.
+The same follows a start of half of the boxes. **So the remaining failures are three times above the physical limit, and not at it.** With a quarter of the boxes at 0.5 Mbps, the channel carried only 20 to 45 floods a second.
+The 600 necessary ones would then take 13 to 30 s, and the 14,400 summaries about 65 s of airtime, or 8 s. That is within the 60 s of older blocks, and about the 30 s of new ones.
 
 Not built: in the order of their IDs, boxes could send one packet to a member whose turn comes later. That forces one flood each, but only if they boot within a few seconds.

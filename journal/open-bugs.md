@@ -28,10 +28,9 @@ The figures are those of 0.8.0, and were not measured again.
 
 | ID | Bug |
 | --- | --- |
-| H408 | 600 boxes whose links each lose 25 %, without link-layer retransmissions, do not form a mesh: after an hour, the first box knows 464 members. The guarantee says that a box can join over a path that loses 90 %. The boxes that fail have paths that deliver under 2.5 %, which the promise does not cover |
+| H408 | 600 boxes whose links each lose 25 %, without link-layer retransmissions, do not all join through one address. That is [outside the promise](bugs/H408-mesh-on-links-that-lose-a-quarter.md) |
 | S412 | Two dishonest members make a restarted box use an older template until its next sync, or refuse requests. One suffices for a refusal in the first one to ten minutes after a start |
 | S27 | Boxes that all missed a revocation, and reach no box that has it, serve the revoked box. So does another zone's gateway whose directory still lists it |
-| S413 | Under the 802.11s model, a revocation took 178 s among 600 boxes, against the promised 60 s. Untraced, so it may be neither S28 nor H264 |
 | S414 | A box with an old or empty disk sends a revoked box later log entries, whose hashes of texts and names can confirm a guess. The guarantee said "receives nothing" until an audit failed on this |
 | S415 | Names' entries have no total limit, so the 1,500 boxes of an open invitation can take about 100 MB of each box's memory (an estimate), and 320 KiB of flash each. A 512 MB box has about 44 MB available. The guarantee says that no member can exhaust another's memory or flash |
 | S161 | Remainder. Until the first closure, the holder of the invitation gets quorum seats in proportion to its boxes. It can block every change, and give restarted boxes old texts |
@@ -48,8 +47,8 @@ The figures are those of 0.8.0, and were not measured again.
 | P640 | Remainder. After an edit of the house text, the 140 republications [wait for their slots](publication-pacing.md), for over an hour, and 600 boxes send up to 270 packets/s instead of 3,171. The p99 excess was 9.5 s, and was not measured again |
 | P990 | An import through eight boxes at once can reach 271 packets/s among 600 boxes, against the promised 250 ([the likely cause](publication-pacing.md#what-remains)) |
 | P641 | The large case `sweeps-after-a-heal-fill-slow-links` has catalogs about 4 s late ([the trace](bugs/P641-late-catalogs-with-free-routes.md)) |
-| P420 | On the last fuzzed build, 8 of 20 seeds with 600 boxes fail under 802.11s, and 4 of 40 with free routes. Catalogs take up to 124 s, and 181 s on an earlier build, against the promised 30 s. None was traced, and they are assigned to known issues only by symptom |
-| P472 | Under the 802.11s model, 1,000 boxes need about 35 s to find their paths after an outage of all radios, and catalogs and quorum reads wait for that. It is listed as an exception instead of a known issue |
+| P420 | 4 of 20 seeds with 600 boxes fail under 802.11s, all [by late catalogs](backpressure.md#results). With free routes, 4 of 40 failed in 0.8.0 |
+| P472 | Under the 802.11s model, 1,000 boxes need 27 to 30 s to find their paths after an outage of all radios, and catalogs and quorum reads wait for that. One flood per box would take 14 s |
 | P423 | A rollout's model switch, without any fault, sent 469 control packets/s in its first five minutes. The limit of 250 has no exception for that, and P7's row names only edits |
 | P424 | Control traffic takes 12.1 % of the busiest collision domain with a fifth of the boxes failing, 21.8 % with an edit a minute, and 31.9 % after mass wipes, against the target of 10 % in any five minutes. It also delays the copies that would end the waits. [Its parts](airtime-budget.md#the-neighbors-share) |
 | P115 | Remainder. If all 600 boxes get a request at a common start, the median waits 16 to 19 s, and the longest 29 s. The manual's table says "one round trip" |

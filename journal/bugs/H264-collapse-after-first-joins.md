@@ -20,7 +20,8 @@ The other boxes took that for a partition, and asked all members too, 12,400 tim
 ## Open
 
 The channel recovers, but [path discoveries fill it for 30 s](../backpressure.md#what-remains) after half or all of the boxes start, so a few catalogs take up to 45 s.
-If a quarter of the boxes also have links of 0.5 Mbps, thousands take up to two minutes (seeds 80001 and 80009).
+If a quarter of the boxes also have links of 0.5 Mbps, thousands take up to three minutes (seeds 82002, 82009 and 82012).
+If a quarter of 500 boxes lose power while the others save a block, 25 catalogs take up to 35 s.
 
 `test_known_issue[H264]` is the first 370 s of seed 63010. In its last runs, the worst catalog took 27 to 39 s instead of 93 s, and a joining box got the revocation after 59 to 74 s ([S28](S28-late-revocations.md)).
 Three to nine boxes are still downloading members at its end, which is 53 s after the last start. The whole seed had one violation, a catalog of 39 s.
