@@ -350,7 +350,9 @@ fn zone_that_is_removed_without_its_cable_learns_of_that_and_of_nothing_else() {
 fn zone_without_its_cable_stops_calling_its_text_current() {
     run_with_seeds(async |seed| {
         let mut cluster = start_site(seed).await;
-        expect_responses(&cluster, 0..BOX_COUNT, requests::Response::Current, 2).await;
+        // A box whose zone has just been linked flags its answers until its next read ends.
+        sleep_seconds(1).await;
+        expect_responses(&cluster, 0..BOX_COUNT, requests::Response::Current, 1).await;
         sleep_seconds(1000).await;
         expect_responses(&cluster, 0..BOX_COUNT, requests::Response::Current, 0).await;
         (cluster.network).apply_fault(&LinkFault::Partition(EAST.collect()));
@@ -470,12 +472,12 @@ fn gateway_cannot_report_a_change_as_confirmed_without_its_quorum() {
 fn commands_in_all_zones_share_one_schedule() {
     kvmesh_sim::run_simulation(async {
         let cluster = start_site(1).await;
-        // Each text takes 6 s of the budget, so three separate schedules would end within 50 s.
+        // The last text follows 23 slots of 5.9 s. Three separate schedules would end within 50 s.
         let box_indices = Vec::from_iter(0..BOX_COUNT).repeat(2);
         let slot_times = import_templates(&cluster, &box_indices, 60_000).await;
         let duration_s = (slot_times[23] - slot_times[0]).as_secs();
         assert!(
-            (80..130).contains(&duration_s),
+            (125..141).contains(&duration_s),
             "duration_s is {duration_s}"
         );
     });
