@@ -141,6 +141,7 @@ Each file records one design decision: the problem, every option with its number
 - [The baseline for the targets of size, faults and edits](targets-baseline.md)
 - [Where the time goes](where-the-time-goes.md)
 - [The limits of the main job](limits.md)
+- [The hard cases, and a limit that counts links and engine](hard-cases.md)
 - [Simulating 5,000 boxes](large-simulations.md)
 - [Making the checker's verdicts and the baselines' figures mean something](checker-and-baselines.md)
 - [Reviewing the checks and the simulator](checker-review.md)
