@@ -1,7 +1,7 @@
 """With three of four boxes running, a started box must become current after a dead member's replacement.
 
 The set has A, B and C, and D has joined with an invitation that is still open. While C is off, the operator runs
-`quorum update`. C returns, B stops, and A restarts. In the control, the operator closes the invitation instead.
+`quorum update`. B stops, and C returns. In the control, the operator closes the invitation instead.
 """
 
 import time
@@ -20,13 +20,11 @@ def run_scenario(options):
         closure = ["invite", "--close", mesh.directory / "second-invitation"]
         mesh.require_success(mesh.run_change(box_a, *(closure if options.control else ["quorum", "update"])))
         sets = mesh.list_quorum_sets(box_a)
-        box_c.start_process()
         time.sleep(5)
         box_b.stop_process()
-        box_a.stop_process()
-        box_a.start_process()
-        result = box_a.request_template("house", TEXTS)
-        return not result[2], f"sets {sets}; (status, text, is_template_current, seconds) of A: {result}"
+        box_c.start_process()
+        result = box_c.request_template("house", TEXTS)
+        return not result[2], f"sets {sets}; (status, text, is_template_current, seconds) of C: {result}"
 
 
 run_script(run_scenario)
