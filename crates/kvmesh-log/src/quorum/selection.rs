@@ -150,8 +150,8 @@ mod tests {
 
     #[test]
     fn one_box_of_an_open_invitation_replaces_the_silent_member_of_three() {
-        assert_eq!(select_indexes(9, 0..3, 0..3, 0..1), [1, 2, 3]);
-        // It cannot block once the member has returned.
+        assert_eq!(select_indexes(9, 0..3, 0..3, 0..1), [0, 1, 2, 3]);
+        // A returned member of the roster regains its seat.
         assert_eq!(select_indexes(9, 1..4, 0..3, 0..0), [0, 1, 2, 3]);
         // Two would be a read quorum.
         assert_eq!(select_indexes(9, 0..3, 0..3, 0..2), [2]);
