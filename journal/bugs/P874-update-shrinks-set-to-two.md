@@ -13,6 +13,6 @@ The first attempt only advised a closure, because the spare's holder can block w
 | **A, B, D** | Any two | `quorum update` once C is back, or `revoke` |
 | A, B, C, D | A, B and D, so D can block reads | C can take its place |
 
-**Cost.** Until a third box of the roster responds to a change or `quorum update`, every change needs that spare.
+**Cost.** Until a third box of the roster responds to a change or `quorum update`, every change needs that spare. That was [P1051](P1051-seated-outsider-blocks-write.md), whose fix selects the table's last row instead.
 
 **Tests.** `one_box_of_an_open_invitation_replaces_the_silent_member_of_three`, and the script.

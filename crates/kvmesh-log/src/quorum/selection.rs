@@ -48,7 +48,11 @@ pub fn select_members(current_members: &BTreeSet<NodeId>, candidates: &[Candidat
     let responsive_count = selected.len();
     for candidate in silent.into_iter().filter(is_current) {
         let set_size = selected.len() + 1;
-        if set_size <= current_count.min(MAX_SET_SIZE)
+        // Otherwise the third box could block writes even after this member's return.
+        let is_needed_for_writes = candidate.is_confirmed
+            && prevents_set_of_two(&selected)
+            && can_unconfirmed_block(&selected);
+        if (set_size <= current_count.min(MAX_SET_SIZE) || is_needed_for_writes)
             && compute_write_size(set_size) <= responsive_count
         {
             selected.push(candidate);
@@ -155,6 +159,18 @@ mod tests {
         assert_eq!(select_indexes(9, 1..4, 0..3, 0..0), [0, 1, 2, 3]);
         // Two would be a read quorum.
         assert_eq!(select_indexes(9, 0..3, 0..3, 0..2), [2]);
+    }
+
+    #[test]
+    fn roster_of_three_stays_a_write_quorum_after_an_update_without_one_member() {
+        for box_count in 4..9 {
+            for silent_index in 0..3 {
+                let set = select_indexes(box_count, 0..3, 0..3, silent_index..silent_index + 1);
+                assert_eq!(set, [0, 1, 2, 3]);
+            }
+        }
+        // A box of the roster replaces the member.
+        assert_eq!(select_indexes(4, 0..3, 0..4, 0..1), [1, 2, 3]);
     }
 
     #[test]

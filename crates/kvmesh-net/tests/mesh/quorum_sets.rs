@@ -240,6 +240,27 @@ fn holder_of_an_open_invitation_cannot_block_its_closure() {
 }
 
 #[test]
+fn any_three_of_four_boxes_read_and_write_after_an_update_has_seated_an_outsider() {
+    for stopped_index in [1, 3] {
+        run_simulation(async {
+            let mut cluster = start_cluster(3).await;
+            cluster.close_invitation().await;
+            cluster.invitation = cluster.operator.create_invitation([4; 32]);
+            add_boxes(&mut cluster, 1).await;
+            cluster.kill_boxes(&[2]);
+            let result = cluster.operator.update_quorum(&cluster.meshes[0]).await;
+            result.unwrap();
+            cluster.start_boxes(&[2]).await;
+            sleep_seconds(10).await;
+            cluster.kill_boxes(&[0, stopped_index]);
+            cluster.start_boxes(&[0]).await;
+            expect_current_text(&cluster.meshes[0], "old").await;
+            cluster.publish_template(0, "new").await.unwrap();
+        });
+    }
+}
+
+#[test]
 fn unconfirmed_revocations_do_not_shrink_the_set() {
     run_simulation(async {
         let mut cluster = start_cluster(5).await;
