@@ -37,4 +37,9 @@ That is a proof only for a former mesh with a box of 0.8.0.
 A liar cannot choose what the author's card says. A box that the card does not list may have joined after a backup, so it would still need no proof, but must show a former ID that the other copies list.
 The expected failure, `known_issue_name_returns_although_a_member_claims_its_withdrawal`, has only upgraded boxes that the author lists, so it is this case, and not that of the proof.
 
+A second reading, without code, found two gaps in that plan:
+
+- A box signs its own `protocol_version`. A liar that reports 0.8.0 before the replacement is listed so on the author's card, and needs no proof.
+- If the author asks for the proof, a silent liar looks like the only honest witness that is off. Waiting keeps the name private, and a timeout publishes a withdrawn text. So a witness must have its proofs confirmed by the new quorum before it publishes its record, whose 2 KB cannot hold them.
+
 A name whose box never returns is [exported on every box](L922-dead-box-name-lost-after-key-change.md), and not signed again: only an author can withdraw a name, so a box that signed it by itself would publish a text in its resident's name without consent.

@@ -27,7 +27,27 @@ The same model found a removed name in use on a resumed box, whose read had brou
 **Cost.** A second confirmation, and two permanent entries for each box. If the second step fails, the command exits with 3, and the next `revoke` or `invite --close` closes the list.
 Until then, a box that has missed the revocation can pass on further names.
 
+## The box finishes a killed `revoke`
+
+Before its first step, `revoke` hands its box the final list, signed in advance, and the IDs of the revoked box's entries that it has seen (`Request::PrepareFinalList`).
+Once the revocation arrives, a task that outlives the connection confirms it and reads the quorum. If that finds no other entry, the box publishes the list. That is the command's own condition, so no confirmed name ends.
+
+| Option | Outcome |
+| --- | --- |
+| The command's box signs the list | Not built. It needs an entry that 0.8.0 refuses, and a bound on the lists that a box could sign if it is stolen later |
+| **The operator signs it in advance** | No new entry, so the zone may have boxes of 0.8.0. It cannot cover a name that the command has not seen |
+
+**Cost.** A further confirmation and read for each revocation, which was not measured.
+
+**Tests.** `box_closes_the_list_of_an_interrupted_revocation`, which fails without the change, and `prepared_list_ends_no_name_that_is_confirmed_after_its_signature`.
+
 ## Open: an interrupted revocation admits further names
+
+The list still stays open in these cases:
+
+- The revoked box signs an entry between the command's first read and its box's read. A box that names texts all the time achieves that.
+- The command's box stops, runs 0.8.0, or reaches no quorum in its one attempt.
+- The command is a closure, or goes to another zone, whose gateway is not trusted with the list.
 
 Take the revocation of the box X, whose command is killed after its first step, and a member M that has the revocation. A box that lacks it then offers M a naming of X.
 
@@ -37,7 +57,7 @@ Take the revocation of the box X, whose command is killed after its first step, 
 M's inputs are equal, so it keeps the naming in 2 as well. Only a read of the quorum after the revocation's confirmation tells them apart, and that is the second step.
 Boxes that each took it would read at different times, and keep different names. Ending all names in the first step, and restoring them in the second, turns the same interruption into a loss.
 
-That proves only that M cannot decide before such a read, and not that the read needs the operator's computer. **Two fixes are left to try** in a zone without a box of 0.8.0, which refuses both entries:
+That proves only that M cannot decide before such a read, and not that the read needs the operator's computer. **Two fixes are left to try** for those cases, in a zone without a box of 0.8.0, which refuses both entries:
 
 - The open list names the command's box, which may sign the final list once. It finishes an interrupted command, so further names end with its next read.
 - Each new naming carries the signatures of its confirming quorum, and an open list keeps no later naming without them.

@@ -2,6 +2,7 @@
 
 mod commands;
 mod context_sizes;
+mod final_lists;
 mod receipts;
 mod slots;
 

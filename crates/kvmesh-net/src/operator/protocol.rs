@@ -109,6 +109,13 @@ pub enum Request {
     },
     /// Is answered with [`Response::SnapshotChanges`].
     GetSnapshotChanges(SnapshotDigests),
+    /// Precedes the submission of a revocation. `change` has it, its open list of kept names and its
+    /// final one. The box publishes that if a read after the revocation's confirmation finds only the
+    /// entries `known_ids` of the revoked box.
+    PrepareFinalList {
+        change: EncodedChange,
+        known_ids: Vec<EntryId>,
+    },
 }
 
 /// Boxes with one context size.

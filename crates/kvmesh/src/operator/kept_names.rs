@@ -6,13 +6,14 @@
 use std::sync::Arc;
 
 use anyhow::Context;
+use futures::executor::block_on;
 use kvmesh_core::identity::NodeId;
 use kvmesh_log::names::{
     NamedTemplate, is_name_removed, list_author_namings, sign_kept_names, sign_removal_list,
 };
 use kvmesh_log::{Change, Entry, EntryId, Key, Register, Value};
 use kvmesh_net::mesh::MeshView;
-use kvmesh_net::operator::ChangeError;
+use kvmesh_net::operator::{ChangeError, ChangeTarget, Request};
 use kvmesh_net::transport::MIN_PROTOCOL_VERSION;
 
 use super::requests::fetch_snapshot;
@@ -81,6 +82,7 @@ impl LeavingNames {
             };
             change.entries.push(list);
         }
+        let prepared_list = prepare_final_list(session, &change)?;
         let exclusion = session
             .operator
             .sign_exclusion(register, session.zone, &self.authors)?;
@@ -90,7 +92,7 @@ impl LeavingNames {
         // The lists concern only this zone, so they do not depend on the others.
         let site_result = session.update_site(site_wide_part);
         (self.add_late_authors(session, &exclusion_part))
-            .and_then(|()| self.close_lists(session, exclusion_part))
+            .and_then(|()| self.close_lists(session, exclusion_part, prepared_list))
             .map_err(|error| {
                 ChangeError::Unconfirmed(format!(
                     "the box has left the mesh, but its list of named templates is not final: {error:#}"
@@ -136,7 +138,13 @@ impl LeavingNames {
     /// Also closes the lists of interrupted commands, and replaces those that a removal had
     /// missed, which 0.8.0 still counts. As part of `change`, which revokes or
     /// expels the authors, they need no response from the revoked members of the quorum.
-    fn close_lists(&mut self, session: &OperatorSession, mut change: Change) -> anyhow::Result<()> {
+    fn close_lists(
+        &mut self,
+        session: &OperatorSession,
+        mut change: Change,
+        prepared_list: Option<Arc<Entry>>,
+    ) -> anyhow::Result<()> {
+        let prepared_key = prepared_list.as_ref().map(|list| list.body().key);
         let list_open_authors = || -> anyhow::Result<(Vec<NodeId>, Register)> {
             let snapshot = fetch_snapshot(&session.client)?;
             let (members, register) = (snapshot.members_view.get_members(), snapshot.register);
@@ -147,6 +155,8 @@ impl LeavingNames {
             let mut authors = register.list_authors_with_lists();
             authors.retain(|&author| match self.is_removed(author) {
                 true => keeps_names(author),
+                // The box may have published that list, but has not confirmed it.
+                false if prepared_key == Some(Key::KeptNames(author)) => true,
                 false => {
                     !register.has_final_list(author)
                         && members.iter().all(|member| member.id != author)
@@ -164,11 +174,22 @@ impl LeavingNames {
         authors.retain(|author| open_authors.contains(author));
         self.update_names(session, &register);
         for author in authors {
+            let heads = register.list_heads(&Key::KeptNames(author));
             let list = match self.is_removed(author) {
                 true => sign_removal(session, &register, author)?,
+                false if register.has_final_list(author) => {
+                    change.entries.extend_from_slice(heads);
+                    continue;
+                }
                 false => {
-                    let ids = list_kept_ids(session, &register, author);
-                    sign_list(session, &register, author, Value::Entries(ids))?
+                    let value = Value::Entries(list_kept_ids(session, &register, author));
+                    // The box may publish the prepared list meanwhile, and one entry suffices.
+                    match prepared_list.clone().filter(|list| {
+                        list.body().value == value && heads.iter().all(|head| list.supersedes(head))
+                    }) {
+                        Some(list) => list,
+                        None => sign_list(session, &register, author, value)?,
+                    }
                 }
             };
             change.entries.push(list);
@@ -210,6 +231,39 @@ impl LeavingNames {
         };
         result[field] = self.names.clone().into();
     }
+}
+
+/// If `change` is a revocation with an open list, signs the final list, which the box publishes even
+/// if this command is killed. A gateway of another zone is not trusted with that decision.
+fn prepare_final_list(
+    session: &OperatorSession,
+    change: &Change,
+) -> anyhow::Result<Option<Arc<Entry>>> {
+    let [open_list] = &change.entries[..] else {
+        return Ok(None);
+    };
+    let (Key::KeptNames(author), Value::AllEntries) =
+        (open_list.body().key, &open_list.body().value)
+    else {
+        return Ok(None);
+    };
+    if change.records.is_empty() || session.client.route.is_some() {
+        return Ok(None);
+    }
+    let mut register = session.register.clone();
+    register.extend([open_list.clone()]);
+    let ids = list_kept_ids(session, &register, author);
+    let final_list = sign_list(session, &register, author, Value::Entries(ids))?;
+    let mut change = change.clone();
+    change.entries.push(final_list.clone());
+    let known_entries = register.list_author_entries(author);
+    let request = Request::PrepareFinalList {
+        change: (&change).into(),
+        known_ids: known_entries.iter().map(|entry| entry.id()).collect(),
+    };
+    // A box of 0.8.0 refuses the request, and the command's second step does not need it.
+    _ = block_on(session.client.send_request(request));
+    Ok(Some(final_list))
 }
 
 /// Returns the boxes that have names in `register`, and that `view` does not list.

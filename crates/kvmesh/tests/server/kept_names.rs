@@ -202,3 +202,52 @@ fn removal_replaces_a_list_that_it_had_not_seen() {
     assert_eq!(register.list_heads(&Key::KeptNames(id)).len(), 1);
     wait_for_entries(office, 0);
 }
+
+/// Revokes "1A", and drops every request after the first submission. `before_submission` runs
+/// after the command's read.
+fn interrupt_revocation(building: &Building, mut before_submission: impl FnMut() + Send) {
+    let target = create_credentials("1A").key_pair.public_key().to_string();
+    let arguments = building.add_options(&["revoke", &target]);
+    let mut is_submitted = false;
+    let output = run_with_proxy(&building.office, &arguments, |request| {
+        let was_submitted = is_submitted;
+        is_submitted |= matches!(request, Request::Submit { .. });
+        if is_submitted && !was_submitted {
+            before_submission();
+        }
+        !was_submitted
+    });
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+}
+
+fn has_final_list(test_box: &TestBox) -> bool {
+    let register = block_on(fetch_snapshot(test_box)).unwrap().register;
+    register.has_final_list(create_credentials("1A").key_pair.public_key())
+}
+
+#[test]
+fn box_closes_the_list_of_an_interrupted_revocation() {
+    let building = Building::start();
+    interrupt_revocation(&building, || ());
+    let neighbor = &building.residents[1];
+    wait_until("the list is final", || {
+        has_final_list(neighbor).then_some(())
+    });
+    assert_eq!(request_name(neighbor, &building.name).0, 200);
+}
+
+#[test]
+fn prepared_list_ends_no_name_that_is_confirmed_after_its_signature() {
+    let building = Building::start();
+    let mut name = String::new();
+    interrupt_revocation(&building, || {
+        name = name_text(&building.residents[0], "Bake.")
+    });
+    // The box needs two round trips to decide, and nothing shows that it has.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(!has_final_list(&building.office));
+    let target = create_credentials("1A").key_pair.public_key().to_string();
+    building.run_command(&["revoke", &target]);
+    assert!(has_final_list(&building.office));
+    wait_until_current(&building.residents[1], &name);
+}

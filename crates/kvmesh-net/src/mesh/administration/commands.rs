@@ -75,6 +75,12 @@ impl ChangeTarget for Mesh {
                     .map_err(ChangeError::create_refusal)?;
                 self.confirm_change(&change, base).await?;
             }
+            Request::PrepareFinalList { change, known_ids } => {
+                let change = change
+                    .verify(&operator)
+                    .map_err(ChangeError::create_refusal)?;
+                self.prepare_final_list(change, known_ids)?;
+            }
             Request::CollectReceipts(subject) => {
                 return Ok(Response::Receipts(self.collect_receipts(&subject).await?));
             }
@@ -196,7 +202,7 @@ impl Mesh {
         }
     }
 
-    async fn read_for_command(
+    pub(super) async fn read_for_command(
         &self,
         timeout: Duration,
         excluded_ids: &[NodeId],
@@ -375,7 +381,7 @@ impl Mesh {
         Ok(records.iter().map(|record| record.id).collect())
     }
 
-    async fn append_entries(&self, change: &Change) -> Result<(), ChangeError> {
+    pub(super) async fn append_entries(&self, change: &Change) -> Result<(), ChangeError> {
         let result = self.log().append(&change.entries, &change.blobs).await;
         // So that a confirmed edit is in effect on this box.
         self.log().load_templates().await;
