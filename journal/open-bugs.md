@@ -7,6 +7,7 @@ Most have no test that is expected to fail. [bugs/](bugs/) has a file for those 
 | ID | Remainder |
 | --- | --- |
 | W743 | Another computer's failed edit still beats a repeated publication, if the repeating computer signed that version itself |
+| P1102 | With two of a zone's three schedulers off, or one of the only two upgraded boxes, each edit within five minutes of another change takes 3 s longer: 3.6 s instead of 0.6 s among nine boxes. `reserve_in_zone` waits for a majority until its timeout, and `list_schedulers` keeps silent members |
 | P110 | Two unconfirmed stagings of a new name survive its first publication |
 | W78 | If a started box's read takes over 1.8 s, a request for the default model name omits a template of that name, flagged as not current |
 | W402 | With blank cards in two of three boxes and the third cut off, a confirmed template gets a 503 |
@@ -45,7 +46,6 @@ The figures are those of 0.8.0, and were not measured again.
 | S20 | Remainder. A polled box whose ledger file is lost answers an expired operator's link once more, and a dishonest viewing box can postpone a link's 12 hours |
 | S419 | Any member can pause a rollout with a false failure report, which also delays a corrected model |
 | P640 | Remainder. After an edit of the house text, the 140 republications [wait for their slots](publication-pacing.md), for over an hour, and 600 boxes send up to 270 packets/s instead of 3,171. The p99 excess was 9.5 s, and was not measured again |
-| P990 | An import through eight boxes at once can reach 271 packets/s among 600 boxes, against the promised 250 ([the likely cause](publication-pacing.md#what-remains)) |
 | P641 | The large case `sweeps-after-a-heal-fill-slow-links` has catalogs about 4 s late ([the trace](bugs/P641-late-catalogs-with-free-routes.md)) |
 | P420 | 4 of 20 seeds with 600 boxes fail under 802.11s, all [by late catalogs](backpressure.md#results). With free routes, 4 of 40 failed in 0.8.0 |
 | P472 | Under the 802.11s model, 1,000 boxes need 27 to 30 s to find their paths after an outage of all radios, and catalogs and quorum reads wait for that. One flood per box would take 14 s |

@@ -35,6 +35,7 @@ CASES = {
     "H44": "simulator/staggered_power_cut.py",
     "S28": "simulator/slow_lossy_join.case.jsonl",
     "P7": "simulator/packet_limit.py",
+    "P990": "simulator/import_packet_limit.py",
     "P54": "../../crates/kvmesh-lab/tests/large_regressions/joining-boxes-resume-behind-slow-relays.case.jsonl",
     "P43": "simulator/slow_relay.case.jsonl",
 }
