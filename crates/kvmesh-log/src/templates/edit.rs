@@ -227,23 +227,28 @@ pub fn sign_edit(
     })
 }
 
+fn count_bytes(entries: &[Option<&Arc<Entry>>]) -> u64 {
+    let texts = (entries.iter().flatten()).filter_map(|entry| entry.body().value.get_text_ref());
+    texts.map(|text| u64::from(text.size_bytes)).sum()
+}
+
+/// Returns the size of the texts that count toward [`MAX_PUBLISHED_BYTES`].
+pub fn count_published_bytes(register: &Register) -> u64 {
+    (list_template_names(register).into_iter())
+        .map(|name| TemplateEntries::new(register, name))
+        .map(|entries| count_bytes(&[entries.text, entries.staged_text]))
+        .sum()
+}
+
 /// An edit that adds no bytes always passes, because earlier releases had no limit.
 fn check_total_size(register: &Register, request: &EditRequest) -> Result<(), EditError> {
-    let count_bytes = |entries: &[Option<&Arc<Entry>>]| {
-        let texts =
-            (entries.iter().flatten()).filter_map(|entry| entry.body().value.get_text_ref());
-        texts.map(|text| u64::from(text.size_bytes)).sum::<u64>()
-    };
     let current = TemplateEntries::new(register, NameHash::compute(request.name));
     let (text, replaced_bytes) = match &request.edit {
         TemplateEdit::Publish(text) => (text, count_bytes(&[current.text, current.staged_text])),
         TemplateEdit::Stage(text) => (text, count_bytes(&[current.staged_text])),
         _ => return Ok(()),
     };
-    let total_bytes: u64 = (list_template_names(register).into_iter())
-        .map(|name| TemplateEntries::new(register, name))
-        .map(|entries| count_bytes(&[entries.text, entries.staged_text]))
-        .sum();
+    let total_bytes = count_published_bytes(register);
     let free_bytes = MAX_PUBLISHED_BYTES.saturating_sub(total_bytes) + replaced_bytes;
     let (name, text) = (request.name.to_owned(), text.clone());
     let text_bytes = TextBlob { name, text }.encode().len() as u64;

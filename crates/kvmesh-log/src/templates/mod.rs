@@ -23,7 +23,8 @@ pub use crate::values::Note;
 pub(crate) use edit::is_valid_name;
 pub use edit::{
     EditBase, EditError, EditRequest, MAX_PUBLISHED_BYTES, MAX_TEMPLATE_NAME_BYTES, SignedEdit,
-    TemplateEdit, list_trusted_boxes, renew_entries, sign_edit, sign_name_removal,
+    TemplateEdit, count_published_bytes, list_trusted_boxes, renew_entries, sign_edit,
+    sign_name_removal,
 };
 pub use history::{HistoryError, TemplateHistory};
 pub use revision::{Revision, RevisionId};

@@ -178,6 +178,10 @@ impl Journal {
         self.save_entry(SIGNED_EXTENSION, &name, Some(entry.id()))
     }
 
+    pub fn remove_signed_id(&self, key: &Key) -> anyhow::Result<()> {
+        self.save_entry::<EntryId>(SIGNED_EXTENSION, &hex::encode(encode(key)), None)
+    }
+
     /// Returns the file that each invitation was written to.
     pub fn load_invitations(&self) -> BTreeMap<PublicKey, String> {
         let result = (self.load_file(INVITATIONS_EXTENSION))

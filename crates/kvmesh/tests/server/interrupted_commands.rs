@@ -1,10 +1,11 @@
 //! What a command reports and leaves behind if it overlaps with another, or fails between its steps.
 
 use std::process::Output;
+use std::time::Duration;
 
 use futures::executor::block_on;
 use kvmesh_log::rollouts::{RolloutKind, get_rollout};
-use kvmesh_log::templates::TemplateEdit;
+use kvmesh_log::templates::{MAX_PUBLISHED_BYTES, TemplateEdit};
 use kvmesh_log::{Change, Key, NameHash, SetPhase, ZoneId};
 use kvmesh_net::operator::{Request, fetch_snapshot, restore_change};
 use serde_json::{Value, json};
@@ -53,6 +54,58 @@ fn refused_edit_is_not_submitted_by_another_command_of_its_computer() {
     let template = show_template(&test_box);
     assert_eq!(template["text"], "other");
     assert!(!template.to_string().contains("refused"), "{template}");
+}
+
+/// Bug W1100.
+#[test]
+fn waiting_edit_does_not_undo_a_later_redundant_command() {
+    let (test_box, key_option) = start_box_with_history();
+    let path = test_box.write_file("earlier.txt", "earlier");
+    let publish = ["template", "publish", &path, "--name=house", "--yes"];
+    for options in [&[][..], &["--stage"]] {
+        let arguments = [&publish[..], options, &[&key_option]].concat();
+        let output = run_with_proxy(&test_box, &arguments, |request| {
+            if matches!(request, Request::CreateTicket { .. }) {
+                let result = test_box.publish_text("bad", &[&key_option]);
+                assert_eq!(result["is_changed"], false);
+            }
+            true
+        });
+        let error = get_error(output);
+        assert!(error.contains("another command has changed"), "{error}");
+        assert_eq!(show_template(&test_box)["text"], "bad");
+    }
+}
+
+/// Bug P1101.
+#[test]
+fn waiting_publication_is_refused_once_others_have_filled_the_library() {
+    const TEXT_BYTES: usize = 60_000;
+    let (test_box, key_option) = start_box_with_history();
+    let text = "x".repeat(TEXT_BYTES);
+    let path = test_box.write_file("last.txt", &"word ".repeat(2000));
+    let arguments = ["template", "publish", &path, "--yes", &key_option];
+    let output = run_with_proxy(&test_box, &arguments, |request| {
+        if matches!(request, Request::CreateTicket { .. }) {
+            // These leave about 5,000 bytes.
+            let total_bytes = MAX_PUBLISHED_BYTES as usize - 6000;
+            for (index, offset) in (0..total_bytes).step_by(TEXT_BYTES).enumerate() {
+                let edit =
+                    TemplateEdit::Publish(text[..TEXT_BYTES.min(total_bytes - offset)].into());
+                let (change, _) = test_box.sign_edit(&index.to_string(), edit);
+                block_on(restore_change(&test_box, &change)).unwrap();
+            }
+            // Exceeds `MIN_REPORTED_WAIT`.
+            std::thread::sleep(Duration::from_secs(1));
+        }
+        true
+    });
+    let error = get_error(output);
+    assert!(error.starts_with("error: nothing was changed"), "{error}");
+    assert!(
+        error.contains("during the wait; remove a template"),
+        "{error}"
+    );
 }
 
 #[test]

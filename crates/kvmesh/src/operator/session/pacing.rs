@@ -8,12 +8,14 @@ use anyhow::ensure;
 use futures::executor::block_on;
 use kvmesh_log::publications::{ZoneCapacity, is_paced_key};
 use kvmesh_log::sync::EncodedBlob;
+use kvmesh_log::templates::{MAX_PUBLISHED_BYTES, count_published_bytes};
 use kvmesh_log::zones::list_zones;
-use kvmesh_log::{Change, Entry};
+use kvmesh_log::{Change, Entry, Key};
 use kvmesh_net::operator::{SlotWait, wait_for_slot};
 
 use super::OperatorSession;
 use crate::clock::get_unix_time_ms;
+use crate::operator::journal::warn_if_unsaved;
 use crate::operator::requests::fetch_snapshot;
 
 const WAIT_MESSAGE: &str = "Waiting until the mesh can carry this change beside the recent ones, \
@@ -34,6 +36,11 @@ impl OperatorSession {
             return Ok(());
         };
         let (key, blobs, start_time) = (entry.body().key, change.blobs.clone(), Instant::now());
+        // A later command that asserts the present value must sign it, or this one would undo that.
+        warn_if_unsaved(self.journal.remove_signed_id(&match key {
+            Key::StagedTemplate(name) => Key::Template(name),
+            key => key,
+        }));
         let wait = || {
             let Ok(ticket) = block_on(self.operator.request_ticket(&self.client, key, blobs))
             else {
@@ -56,18 +63,26 @@ impl OperatorSession {
                 report_and_sleep,
             ))?)
         };
-        let check_heads = || {
-            // The box checks a base itself.
-            if !has_base && start_time.elapsed() >= MIN_REPORTED_WAIT {
-                let register = fetch_snapshot(&self.client)?.register;
-                ensure!(
-                    !register.list_heads(&key).iter().any(|head| is_new(head)),
-                    "another command has changed it during the wait; repeat this command if it still applies"
-                );
+        let check_register = || {
+            if start_time.elapsed() < MIN_REPORTED_WAIT {
+                return Ok(());
             }
+            let mut register = fetch_snapshot(&self.client)?.register;
+            // The box checks a base itself.
+            ensure!(
+                has_base || !register.list_heads(&key).iter().any(|head| is_new(head)),
+                "another command has changed it during the wait; repeat this command if it still applies"
+            );
+            let max_bytes = MAX_PUBLISHED_BYTES.max(count_published_bytes(&register));
+            register.extend(change.entries.iter().cloned());
+            ensure!(
+                count_published_bytes(&register) <= max_bytes,
+                "all published and staged texts may take {MAX_PUBLISHED_BYTES} bytes of each box's memory, \
+                 and other commands have used them during the wait; remove a template"
+            );
             Ok(())
         };
-        (wait().and_then(|()| check_heads()))
+        (wait().and_then(|()| check_register()))
             .map_err(|error| self.options.create_refusal(format!("{error:#}")).into())
     }
 
