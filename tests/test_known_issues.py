@@ -36,6 +36,7 @@ CASES = {
     "S28": "simulator/slow_lossy_join.case.jsonl",
     "P7": "simulator/packet_limit.py",
     "P990": "simulator/import_packet_limit.py",
+    "P268": "simulator/queued_prompt_on_slow_flash.hwmp.case.jsonl",
     "P54": "../../crates/kvmesh-lab/tests/large_regressions/joining-boxes-resume-behind-slow-relays.case.jsonl",
     "P43": "simulator/slow_relay.case.jsonl",
 }
