@@ -68,6 +68,8 @@ Suppose even that the engine's arithmetic were exact, and that one byte per valu
 That is 156 KB per token, or 0.16 s on the best link of 8 Mbps. A box computes a token in 0.009 s, so the check takes 17 times as long as the prefill that it should replace.
 Proofs that omit those values need arithmetic in a finite field, and so another engine, whose answers would differ from llama.cpp's. Neither was built.
 
+An [independent review](../audit.md) accepts the proof for unlimited colluders only. **A fix is left to try for two:** the third signature failed tests on the earlier repair path, and was never measured on a workload.
+
 ## What limits the damage
 
 Only boxes of closed invitations sign, every fetched template is audited, and a revoked or caught signer's state leaves even running prompts (W24).
