@@ -86,6 +86,8 @@ fn check_history(events: &[Event]) -> bool {
         let ages = freshness.get_ages(now);
         for (age_s, read_time) in [ages.zone_age_s, ages.site_age_s].iter().zip(read_times) {
             let true_age = read_time.map_or(Duration::MAX, |time| true_time - time);
+            // A saturated age has no upper bound, like an unknown one.
+            let age_s = age_s.filter(|age_s| *age_s < u16::MAX);
             let age = age_s.map_or(Duration::MAX, |age_s| Duration::from_secs(age_s.into()));
             assert!(age >= true_age, "{events:?}");
             if true_age.min(now - freshness.reset_time) > MAX_LOG_AGE {
