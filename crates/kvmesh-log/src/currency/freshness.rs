@@ -172,10 +172,11 @@ impl Freshness {
         let compute_age_s = |time: Option<Instant>| {
             u16::try_from((now - time?).as_nanos().div_ceil(1_000_000_000)).ok()
         };
+        // A started box would give `None` a grace period, so an expired age saturates, even an unknown one.
+        let is_saturated = self.site_time.is_some() || self.has_expired(now);
         LogAges {
             zone_age_s: compute_age_s(self.zone_time),
-            // After 18 hours it saturates, because a started box would give `None` a grace period.
-            site_age_s: compute_age_s(self.site_time).or(self.site_time.and(Some(u16::MAX))),
+            site_age_s: compute_age_s(self.site_time).or(is_saturated.then_some(u16::MAX)),
         }
     }
 

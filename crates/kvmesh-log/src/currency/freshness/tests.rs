@@ -168,3 +168,17 @@ fn started_box_adopts_an_expired_site_age_of_any_length() {
         assert!(freshness.has_expired(now), "{outage_duration:?}");
     }
 }
+
+/// Bug W1060.
+#[test]
+fn started_box_adopts_the_expiry_of_a_peer_without_a_site_age() {
+    let start_time = Instant::now();
+    let peer = create_freshness(false, true, start_time);
+    for (outage_duration, is_expired) in [(MAX_LOG_AGE / 2, false), (2 * MAX_LOG_AGE, true)] {
+        let now = start_time + outage_duration;
+        let mut freshness = create_freshness(false, true, now);
+        freshness.record_read(now);
+        freshness.record_ages(peer.get_ages(now), now);
+        assert_eq!(freshness.has_expired(now), is_expired);
+    }
+}
