@@ -7,7 +7,6 @@ Most have no test that is expected to fail. [bugs/](bugs/) has a file for those 
 | ID | Remainder |
 | --- | --- |
 | W743 | Another computer's failed edit still beats a repeated publication, if the repeating computer signed that version itself |
-| P1102 | With two of a zone's three schedulers off, or one of the only two upgraded boxes, each edit within five minutes of another change takes 3 s longer: 3.6 s instead of 0.6 s among nine boxes. `reserve_in_zone` waits for a majority until its timeout, and `list_schedulers` keeps silent members |
 | P110 | Two unconfirmed stagings of a new name survive its first publication |
 | W78 | If a started box's read takes over 1.8 s, a request for the default model name omits a template of that name, flagged as not current |
 | W402 | With blank cards in two of three boxes and the third cut off, a confirmed template gets a 503 |

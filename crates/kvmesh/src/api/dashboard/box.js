@@ -28,7 +28,7 @@ function listDisclosures({ membership, report, node }) {
     ["Whether its card is full, or a save or audit has failed", "Any box that asks"],
     ["Its nearest boxes, and the speed of its links to them", "Any box that asks"],
     [`Which templates it holds, and their state (${formatBytes(node.shared_bytes)})`, "Any box that asks"],
-    ["Which template a prompt uses or you select on this page, and when", "Boxes that supply, verify or count that template"],
+    ["Which template a prompt uses or you select on this page, and when", "Boxes that supply, verify or count that template, or are due to copy it"],
     ["That it was used, and roughly for how much text, when a prompt evicts a template or delays an upload, a copy or a rollout", "Neighbors, and boxes that fetch or count that template"],
     ["Signatures on template state that it computed, and evidence of wrong state", "Every box"],
     ["Usage: number of prompts, the latest 100 waits, how many were abandoned and what caused the slowest, time saved, cache size, free flash, and data sent and fetched", "The operator, through the box that shows the building view"],
