@@ -37,6 +37,8 @@ A traced request took 3 to 4 s across the building. The wait for the read in `st
 The witnesses cost 0.1 s at the mean of the p90, and 4 s at that of the maximum. Seed 3 had a p90 of 5.4 to 8.0 s on four builds that differed only in the rules of backpressure.
 So the rise of 0.5 to 2.2 s [since 0.8.0](../quorum-evidence.md#the-wait-after-a-power-cut) is within the variation between any two builds, and not the witnesses'.
 
+`power-cut` now has a TTFT p50 / p90 / maximum of 0.53 / 1.4 / 16 s with seed 301, and 0.61 / 5.1 / 20 s with 302. Pooled, that is 0.56 / 2.3 / 20 s, against 0.6 / 1.8 / 22 s on three other seeds of 0.8.0.
+
 The script's 2 s cannot be met by its first prompts, which arrive 2 s after the first boot, when no quorum runs. Those after the last boot still wait up to 9 s, which no physical limit forces.
 
 **Tests.** `staggered_boots_with_dead_boxes_cause_few_path_discoveries` has 200 boxes. `staggered_power_cut.py` fails while a prompt waits over 2 s for its quorum read.
