@@ -19,7 +19,8 @@ Across a partition packets leave a box, and on a flooded channel they do not. `S
 
 No real radio was tested. A driver that frees packets as it passes them to its firmware hides that queue, which leaves the former signal.
 
-Packets to a box that is off also wait, on an idle channel. So only a packet to a direct peer shows a stall, and a box pings one, at most every 2.5 s, if others have waited for 100 ms.
+Packets to a box that is off also wait, on an idle channel. So a stall needs a packet to a direct peer that was just heard, or 32 packets of which none leaves ([P1110](bugs/P1110-false-stalls.md)).
+A box pings its last sender, at most every 2.5 s, if others have waited for 100 ms.
 That, and a backoff in proportion to the stalled time, replaced a prototype's threshold of 300 boxes. No rule depends on the member count.
 
 ## The rules
@@ -62,6 +63,8 @@ so the paths to its neighbors waited for up to two minutes. It now pings them on
 - **The prototype** limited quorum members like all others, which took the wait for a read from 2.6 to 13 s at p90.
 
 ## Results
+
+These precede the fix of P1110.
 
 `kvmesh-lab fuzz --nodes 600 --routing hwmp --seeds 82000..82020`, which were not tuned on: **16 of 20 have no violation.** The other four have only late catalogs. 0.8.0 passed 12 of 20 other seeds.
 

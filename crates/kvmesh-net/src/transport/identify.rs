@@ -239,10 +239,10 @@ impl Identifier {
 
     async fn send_probe(&self, address: SocketAddr) {
         let send_time = Instant::now();
-        self.send_request(address, &PROBE_PADDING);
+        let send = || self.send_request(address, &PROBE_PADDING);
         let wait = self
             .socket
-            .time_departure(MAX_PROBE_GAP / PROBE_GAP_FACTOR)
+            .time_departure(MAX_PROBE_GAP / PROBE_GAP_FACTOR, send)
             .await;
         *self.next_probe_time.lock() = send_time + PROBE_GAP_FACTOR * wait;
     }

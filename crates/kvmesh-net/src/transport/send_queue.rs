@@ -19,6 +19,8 @@ const BACKOFF_GAIN: u32 = 3;
 const BACKOFF_HALF_LIFE: Duration = Duration::from_secs(15);
 /// Leaves a silent neighbor a second admission within the catalogs' 30 s.
 const MAX_BACKOFF: Duration = Duration::from_secs(20);
+/// More than a box has neighbors. If none of this many messages leaves, their peers are hardly all off.
+const MIN_STALLED_MESSAGE_COUNT: u32 = 32;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Backpressure {
@@ -32,6 +34,8 @@ pub(super) struct SendQueueMonitor {
     queued_bytes: usize,
     /// Of the first message since the queue last shrank.
     wait_start_time: Option<Instant>,
+    /// Since then.
+    message_count: u32,
     /// Until the queue shrinks, the time after this one is stalled time that the backoff lacks.
     stall_time: Option<Instant>,
     /// With the time of the last sample that showed a stall.
@@ -39,14 +43,17 @@ pub(super) struct SendQueueMonitor {
 }
 
 impl SendQueueMonitor {
-    /// Call after a message. Only one to a direct peer can show a stall, because the others also wait
-    /// in the queue for their path or address, even on an idle channel.
+    /// Call after a message that is still queued. One to a running direct peer shows a stall at once,
+    /// while the others also wait for their path or address, even on an idle channel.
     pub fn record_message(&mut self, queued_bytes: usize, is_direct: bool) {
         self.record_sample(queued_bytes);
         if queued_bytes > 0 {
             let now = Instant::now();
-            self.wait_start_time.get_or_insert(now);
-            if is_direct {
+            if self.wait_start_time.is_none() {
+                (self.wait_start_time, self.message_count) = (Some(now), 0);
+            }
+            self.message_count += 1;
+            if is_direct || self.message_count >= MIN_STALLED_MESSAGE_COUNT {
                 self.stall_time.get_or_insert(now + STALL_TIMEOUT);
             }
         }
@@ -61,6 +68,14 @@ impl SendQueueMonitor {
     pub fn needs_direct_message(&self) -> bool {
         self.stall_time.is_none()
             && (self.wait_start_time).is_some_and(|time| time.elapsed() >= SAMPLE_INTERVAL)
+    }
+
+    /// Call after a packet. One that has left at once shows that the others wait for something else.
+    pub fn record_packet(&mut self, queued_bytes: usize) {
+        if queued_bytes <= self.queued_bytes {
+            (self.wait_start_time, self.stall_time) = (None, None);
+        }
+        self.record_sample(queued_bytes);
     }
 
     pub fn record_sample(&mut self, queued_bytes: usize) {
@@ -111,6 +126,18 @@ mod tests {
             assert_eq!(measure_backoff(true, 100).await.as_secs(), 2);
             assert_eq!(measure_backoff(true, -100).await, Duration::ZERO);
             assert_eq!(measure_backoff(false, 100).await, Duration::ZERO);
+        });
+    }
+
+    #[test]
+    fn packet_that_leaves_at_once_ends_a_stall() {
+        run_simulation(async {
+            let mut monitor = SendQueueMonitor::default();
+            monitor.record_message(2000, true);
+            monitor.record_packet(2000);
+            sleep(SAMPLE_INTERVAL).await;
+            monitor.record_sample(2000);
+            assert_eq!(monitor.compute_backpressure().backoff, Duration::ZERO);
         });
     }
 
