@@ -1106,3 +1106,140 @@ Of 11 configurations that 0.8.0 starts, three are now refused and one gets a sho
 - P960: with P883's fix, a rollout that repeats the state format ignores `--wave-time`, as in 0.8.0.
 
 The cases of H880, P881 to P884, P608, W910, W860 to W862, W890, P900, P940, L920 and S921 passed once each. Ten other zero-filled sectors were refused, and 19 prompts tested the conversions on the default model. A readmitted author's naming and withdrawal outlasted a restart of every box. W933 was only read.
+
+## The fixes of L26, L873, L922, L51, W871, L458 and P874
+
+| Commit | Verdict |
+| --- | --- |
+| 266afaf9 | Necessary, and slightly weaker. Fixtures accept an unconfirmed name only without a set, but the server's fixture then computes the name itself, and the node's counts no copies. The page's test and the audit still require confirmations. `quorum/first_set_misses_withdrawal` keeps its name and its assertion |
+| 9a2ba884 | Weaker than needed: it excused a first summary at any time after a start, even after a long partition. 41a2d7fc limits that to 60 s, and has had no second review. Seed 104384 was not rerun |
+| 536823de | It only adds expected failures. L31's is a case that its proof does not cover |
+
+**The five arguments.** L39, L270 and L401 are proofs that no rule is right in every history. L31's holds only for a former mesh with a box of 0.8.0, and L52's only until a box has read the quorum. 087e40a3 names the fixes that are left to try.
+
+**The test of the fixes** found:
+
+- L1050, fixed in 6240b0e2: members did not pull the edit of a revoked set of two.
+- P1051: P874's fix seats a box of an open invitation, which then blocks writes while the whole roster runs.
+- `quorum/update_shrinks_set_to_two` fails again, with its control, because W870's fix flags a restarted member of three.
+
+Without a find, it covered new buildings of one, two, three and five boxes, a new zone, a mesh with 0.8.0, and `kvmesh-lab up`: each confirms names after its closure. Members adopted a staged text, a removal, a rollback and a rollout of settings, and kept their own later edit.
+A box that moved to another building exported nothing in four runs. Revoked boxes, also of 0.8.0, stored no later text in two runs. Three of them cost 3 to 6 more packets per second.
+L51 and L458 were only read, as were pulls across zones.
+
+## The replacement of P874's script, and the limit in `revoked_contact`
+
+| Change | Verdict |
+| --- | --- |
+| 20c5465c (`quorum/update_shrinks_set_to_two`) | As strict for P874. It starts the replaced box instead of restarting a member, and needs the same read quorum. On 6e0bb47a it shows the set of two in 2 of 2 runs, and its control passes. On 41a2d7fc both pass. It no longer covers a restarted member, which W870's fix flags in a set of three. P1051's fix restores that, and its simulated test asserts it |
+| 41a2d7fc | Stricter than before: it only adds a condition to an exception, and its new assertion (a summary 100 s after the start) fails without that. The 11.2 s of seed 104384 stay excused. The 60 s are a margin over the gate's 10 s, so a first summary that was sent late within them still passes, and no assertion is near the limit. This review only read the code |
+
+P1051's fix changes one expected set in `one_box_of_an_open_invitation_replaces_the_silent_member_of_three`, in 35245edd, which has had no second review.
+
+## Expiry of currency, reads of two members of three, and polls with sharing off
+
+| Commit | Verdict |
+| --- | --- |
+| 6dbca53d | As strict. Existing scenarios turn the new rule off, and the new one finds the history under its weakening. The model takes every other log as verified, so it does not check how a log becomes so |
+| d4c2bbf0 | As strict: only an argument is added |
+| cab97c6b | As strict: a row for an existing expected failure. That failure shows W1040 only in the model |
+| 20ed36bb | Stricter: an expected failure must now pass. It is ignored by default, and was not run for this review |
+| 15a367b2 | Not marked as a change of a test. It alters only the setup of a measurement that ba9da9e7 had just added, and no limit |
+| 94ffe5b7 | Moves two unchanged scripts to `[fixed]` |
+
+No reproduction was replaced.
+
+The test ran 22 meshes of one to eight processes for 17 minutes each, with 5,162 requests: sharing off, up to three zones, boxes of 0.8.0, upgrades, pauses, dead members and partitions.
+No connected mesh with a quorum flagged an answer, apart from W870's stated cost. Four cut-off groups flagged theirs within 15 minutes, at a sampling interval of 20 s. The three that kept their zone were current within 7 s of reconnecting.
+An upgraded zone that still reached a zone with a box of 0.8.0 did not expire, as W403's file states.
+The cases of W870 passed six times, and that of W872 five, twice with slower links. Seven power cuts of a set of three and four outages of one box gave no wrong answer.
+
+It found W1060, which is fixed only in part, W1061, which is fixed, and P1062, which the fix of P941 caused. After `quorum update` had replaced a dead third member, answers stayed flagged for 190 s in one run.
+W405, P1041 and P642's backoff were only read. Rollouts were not run.
+
+## The repair path for signatures, and P422, P616 and P617
+
+| Commit | Verdict |
+| --- | --- |
+| `fee83df1` | Stricter. Both tests lose a path on which the earlier code got the signatures. Assertions and final waits are unchanged |
+| `273932f8` | Stricter for W25. P269's case is unchanged and must now pass, but runs only with free routes. It and seed 102972's case passed once under `hwmp` too |
+| `499cdabc`, `44c93b85` | They change harnesses outside a "Change test:" commit: a setting that defaults to none, and an extracted function. Neither alters a test |
+
+No reproduction was replaced.
+
+**W25.** The proof holds for unlimited colluders, and so shows that no fetching design is complete. The arithmetic for Freivalds's test is right; at the calibrated 23 ms per token, its factor is 7 instead of 17.
+That *two* colluders cannot be stopped affordably is not shown. The third signature was judged by failing tests on the earlier repair path, and never measured on a workload.
+
+**Independent test,** with real processes:
+
+- All eight cases of `catalogs/` passed at `30575d41`.
+- Three meshes of ten, half of them 0.8.0, ran 200 s of prompts under kills, pauses, partitions, edits and upgrades. Every answer matched the stand-in's, and every saved copy of a current text was in all catalogs at the last check.
+- In other mixed meshes, P614's case passed, and so did resets, switching sharing off and on, and a damaged block. Neighbors of 0.8.0 keep listing a box with sharing off. P612's case still took 31 and 60 s there.
+- Reading found no way to serve unsigned state. The threat model omits that a signature's delay shows any member that a box is busy, and that a third verifier learns when a long text's prompt arrived.
+- It found [P1070](bugs/P1070-withdrawal-misses-later-verifier.md), which `499cdabc` exposed, and [P1071](bugs/P1071-named-block-unsigned-after-power-cut.md). The finder fixed both in `55ba4eed`, which nobody else has reviewed.
+
+It did not cover hundreds of boxes, packet rates, or the three contacts per lookup.
+
+## The pacing of publications
+
+- **8cb34f31, the lab's publications wait for their slots.** Accepted. No deadline of the checker changes. All count from the submission, as the promises do, and the 600 s for a confirmation remain. A box that is down during the wait still fails the run.
+  The wait itself has no timeout, and `submitted_s` is recorded after it. So no workload can fail because a command waits too long, and a slot that never comes would hang the replay. Only `publication_pacing::*` bounds the wait: 10 s for an edit during an import, and 25 s after interrupted commands. Workloads that publish often now do so later, so their figures are not comparable with earlier ones. The fuzzer stays unpaced, so no random fault meets a waiting command.
+- **39c2e427** only adds tests, and **6f557294** only adds a workload. No reproduction was replaced.
+
+**Test of the fix,** on real processes:
+
+- Single edits, three each, with 1, 3, 5 and 9 boxes, in two zones, and with a box or a gateway off, took at most 0.2 s longer than before the change. Two silent schedulers add 3 s (P1102, open).
+- 27 edits in nine mixtures with 0.8.0 were all confirmed.
+- A waiting edit met a removal, a later edit, a restart and a pause of its box, and a pause of the command. Each result matched its exit status. `rollback` and `--when-ready` worked during a backlog.
+- A waiting edit undid a later command that asserted the present value (W1100), and waiting publications exceeded the library's 6 MiB (P1101). Both are fixed.
+
+In the simulator, P990 showed in three of three seeds, and now has an expected failure.
+
+Not tested: client profiles, dishonest schedulers, and faults during an import over the pruned tree.
+
+## Preemption of the real engine
+
+**`db91a9b4` (P268's case replaced by a Rust test): not as strict, and undone by `ee12769c`.** The Rust test fails without the fix, but covers only a save that fits the write queue.
+The removed case takes the path that the fix exempts, and was 0.53 s late both before and after it. Unrelated commits move that delay to 0.4 s and back, so the restored case has 200 ms per flash operation instead of 168. P268 is open again. `ee12769c` itself has had no second review.
+
+The five cases of P620 to P623 and P92 moved to `[fixed]` in `f4c716ca`, which changes none of their scripts. This test did not rerun them.
+
+**The test of the fixes** used debug builds of `41a2d7fc`, as separate processes in memory cgroups.
+
+- Five random loads sent 427 long and short requests, with seeds, schemas, salts and marked texts, to granite and SmolLM2 on kvmesh's backend, and to a biased SmolLM2 on llama.cpp's (f16, and q8_0 with three threads). One run damaged or deleted 36 block files.
+  418 results equalled those of an uninterrupted box. The other 9 were errors of the first three runs, which were not compared; those that were read were schema violations.
+- Three answers from fetched state, two with a holder's revocation, stayed equal under 115 commands.
+- Without a cache, an answer on llama.cpp's backend ended unchanged under 101 commands, in 97 s instead of 20. Commands waited up to 5.3 s for replays, as P92's entry states.
+- No file or log contained the private marker. Without marked texts, no block file was compressible. Salts isolated repeated prompts.
+- Under 427 MB, `install/default_box_is_killed` peaked at 394 MB. With 6 MB of texts and five or seven more clients, which stream answers with large schemas or a nearly full context, the peaks were 417, 418 and 419 MB, against 414 MB before these fixes (one run).
+  Nothing was killed, but **that exceeds the budget's 407 MB.**
+- 299 Python tests passed, in seven files that use a real model.
+
+## Backpressure, wiped boxes and the order of copies
+
+The verdicts are from reading only.
+
+| Commit | Verdict |
+| --- | --- |
+| 165d8c3e | The case is unchanged, but CI runs no large regression, so only a small test guards P267 |
+| bf3e8513 | As strict: the row that it read was P617 |
+| c5368cb4 | Stricter for P170, whose bug removed only one end. It was not run without that fix |
+| 41a2d7fc | Only stricter |
+| 35245edd | As strict: it still compares the exact set, and the former set was P1051 |
+| 370c84bd | Only adds arguments |
+| d02f3231 | Sound: a saturated age expires its reader, as an unbounded one would |
+| ee12769c | Only adds an expected failure, whose 200 ms were chosen to fail |
+| 26f1f2ac, schedule | The old range contradicted the test's own 6 s per text. The new one is narrower, and still excludes separate schedules |
+| 26f1f2ac, first read | Slightly weaker: it excuses flagged answers for 1 s after a zone is linked. The later assertions are unchanged |
+
+**The test on real processes** found:
+
+- P1110: packets that wait for ARP counted as a stalled channel. With two of 14 boxes off, marked texts stayed unsigned for over 72 s, instead of 3 s with 0.8.0.
+- P1111: a box whose neighbors were off lacked confirmed changes for over 75 s, and one command missed a running quorum.
+- S1112: a designated neighbor without the template learns a prompt's template and time, which the threat model did not list.
+
+A build with the fix of P1110 and P1111 passed each script twice.
+
+Without a find, it covered the rolling upgrade from 0.8.0, links limited to 250 kbit/s, two healed partitions, and edits with paused boxes in a mixed mesh. No lookup of 88 reached over three boxes.
+Four wiped boxes of 36 answered correctly, and refilled within 25 s. Six relations stayed one-sided, 14 in a mixed mesh, and 17 with 0.8.0.
+No radio was tested.

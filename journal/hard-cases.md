@@ -28,6 +28,26 @@ One simulation each of `6e0bb47a`, with seed 201 and that commit's profile of Sm
 In that seed of `staged-power-return`, the first third of the boxes reached a quorum by itself, so it is the easy variant. [P642](bugs/P642-staged-return-of-power.md) measures the other.
 In `rolling-failures` and `newcomers`, first uses are at their limit and lower the ratio. Without them, the slowest prompts take 2.3 and 4.7 times their limit.
 
+## After the changes
+
+Seeds 201 / 202 / 203, with `909d215b` and `576a0c0e` on one idle machine, and 0.8.0's profile for both. No run had a violation. The last two columns are control traffic in the worst five minutes, for the busiest collision domain and for the mesh.
+
+| Workload | Code | p90 | p99 | Slowest 1 % | Times the limit | Channel (%) | Packets/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `default-cache` | 0.8.0 | 0.8 / 0.8 / 0.8 | 1.3 / 1.3 / 1.3 | 3.9 / 4.7 / 3.0 | 1.1 / 1.0 / 1.1 | 3 / 2 / 3 | 217 / 220 / 221 |
+| | New | 0.8 / 0.8 / 0.8 | 1.3 / 1.2 / 1.3 | 3.9 / 4.7 / 3.0 | 1.1 / 1.0 / 1.1 | 2 / 2 / 2 | 219 / 225 / 212 |
+| `faults-default-cache` | 0.8.0 | 0.9 / 0.9 / 1.0 | 7.4 / 4.8 / 6.6 | 11.8 / 10.9 / 8.7 | 1.0 / 1.2 / 1.1 | 7 / 7 / 12 | 429 / 460 / 455 |
+| | New | 0.9 / 0.9 / 1.0 | 7.4 / 4.9 / 6.6 | 12.1 / 11.1 / 8.7 | 1.0 / 1.2 / 1.1 | 7 / 7 / 10 | 435 / 475 / 475 |
+| `newcomers` | 0.8.0 | 1.8 / 2.1 / 1.9 | 5.9 / 5.4 / 5.5 | 9.4 / 9.7 / 7.0 | 1.5 / 1.4 / 1.7 | 5 / 5 / 4 | 274 / 318 / 332 |
+| | New | 1.9 / 2.2 / 2.2 | 5.4 / 5.9 / 5.5 | 9.1 / 9.2 / 7.0 | 1.5 / 1.3 / 1.8 | 4 / 4 / 4 | 283 / 328 / 315 |
+| `rolling-failures` | 0.8.0 | 4.6 / 5.0 / 5.3 | 7.6 / 7.7 / 8.2 | 9.5 / 9.6 / 10.4 | 2.0 / 2.9 / 3.2 | 4 / 4 / 4 | 397 / 378 / 378 |
+| | New | 4.5 / 5.1 / 5.4 | 7.6 / 7.8 / 8.3 | 9.5 / 9.5 / 10.6 | 1.9 / 2.7 / 3.3 | 5 / 6 / 4 | 423 / 397 / 379 |
+| `wipes-90` | 0.8.0 | 4.9 / 4.5 / 4.9 | 11.7 / 10.3 / 11.0 | 15.0 / 13.3 / 13.3 | 2.8 / 2.2 / 3.6 | 32 / 32 / 33 | 1,282 / 1,284 / 1,301 |
+| | New | 3.2 / 2.8 / 2.9 | 11.0 / 9.4 / 9.0 | 15.1 / 12.6 / 11.0 | 2.7 / 1.9 / 2.5 | 42 / 39 / 48 | 1,557 / 1,546 / 1,560 |
+
+**Only `wipes-90` has gained,** mostly below its p99, and it pays with airtime. It and `rolling-failures` remain above twice their limit in at least two seeds.
+The profile now also charges short and discarded batches. With it, seed 201 of `default-cache` has a p99 excess of 0.88 s instead of 0.85 s.
+
 The changes, with the gain of each and what stands in the way, are in [the order of copies](order-of-copies.md), [preemption](preemption.md), [queued prompts](queued-prompts.md), [the signatures' deadline](signature-deadline.md) and [the pacing of publications](publication-pacing.md).
 
 ## Method

@@ -13,7 +13,7 @@ Most have no test that is expected to fail. [bugs/](bugs/) has a file for those 
 | W406 | A box other than the author, on an old card, can spread a withdrawn name |
 | W526 | JSON mode's forced `{` can return only the first of several records. A profile lowers one six-tool client's right calls from 265 to 231 of 360 ([measurements](output-rule.md)) |
 | P428 | About 12 % of Home Assistant's commands get a 400 with the default model |
-| H556 | The busiest measured box keeps 19 MB free, without 1,200 members or a full library of marked texts. Registering a text still tokenizes on the async thread |
+| H556 | With 6 MB of texts and 15 to 17 clients, a box keeps 8 to 10 MB of 427 free, and 13 MB before the new preemption. That is without 1,200 members or a full library of marked texts. Registering a text still tokenizes on the async thread |
 | H566, H567 | A restarting box of 0.8.0 renews the wait for a lost text. A dead box that returns can spread its unfinished proposal |
 | S411 | A box that claims protocol version 2 keeps receipts off for its zone |
 | S585 | A withdrawn text stays shared if its file is unreadable from the withdrawal until a restart |
@@ -31,6 +31,7 @@ The figures are those of 0.8.0, and were not measured again.
 | H408 | 600 boxes whose links each lose 25 %, without link-layer retransmissions, do not all join through one address. That is [outside the promise](bugs/H408-mesh-on-links-that-lose-a-quarter.md) |
 | S412 | Two dishonest members make a restarted box use an older template until its next sync, or refuse requests. One suffices for a refusal in the first one to ten minutes after a start |
 | S27 | Boxes that all missed a revocation, and reach no box that has it, serve the revoked box. So does another zone's gateway whose directory still lists it |
+| S413 | Remainder. Under the 802.11s model, a revocation takes 62 s among 600 boxes, against the promised 60 s. It took 178 s before [the backpressure](backpressure.md) |
 | S414 | A box with an old or empty disk sends a revoked box later log entries, whose hashes of texts and names can confirm a guess. The guarantee said "receives nothing" until an audit failed on this |
 | S415 | Names' entries have no total limit, so the 1,500 boxes of an open invitation can take about 100 MB of each box's memory (an estimate), and 320 KiB of flash each. A 512 MB box has about 44 MB available. The guarantee says that no member can exhaust another's memory or flash |
 | S161 | Remainder. Until the first closure, the holder of the invitation gets quorum seats in proportion to its boxes. It can block every change, and give restarted boxes old texts |

@@ -4,7 +4,7 @@
 
 **Steps.** 24 boxes have 5 neighbors each. Three marked texts are signed, and 11 other boxes use each before the idle copies are done. Every box's trace shows the lookups that it received.
 
-**Result.** In two runs, 3 to 6 boxes without any block of a text got its lookups. With 0.8.0, at most two did, which is the number of rendezvous boxes. No lookup had over three contacts.
+**Result.** In three of three runs, three or four boxes that had no block of a text, and did not use it, got its lookups. In three runs of 0.8.0, at most two did, which is the number of rendezvous boxes. No lookup had over three contacts.
 
 **Promise.** PV5: others learn only what the threat model's table lists. It names a holder and the two rendezvous boxes. PV9: the page names "boxes that supply, verify or count that template". A neighbor that has no copy does none of these, although it is expected to get one.
 

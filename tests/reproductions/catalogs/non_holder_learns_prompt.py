@@ -25,7 +25,8 @@ def check_receivers(mesh, is_control):
     non_holder_counts, contacts = [], defaultdict(set)
     for origin, text in zip(boxes, texts):
         keys = set(mesh.derive_keys(text))
-        results = map_parallel(lambda box: box.send_prompt(text), [origin] if is_control else boxes[3::2], 12)
+        users = [origin] if is_control else boxes[3::2]
+        results = map_parallel(lambda box: box.send_prompt(text), users, 12)
         require(all(result["status"] == 200 for result in results), "a prompt failed")
         non_holders = set()
         for box in boxes:
@@ -35,7 +36,8 @@ def check_receivers(mesh, is_control):
                     has_block |= event["id"]["key"] in keys
                 elif event["event"] == "lookup_received" and keys.intersection(event["keys"]):
                     contacts[event["requester"], event["lookup_id"]].add(box)
-                    if not has_block:
+                    # A user may have blocks in memory, and the origin asks verifiers.
+                    if not has_block and box not in users and event["requester"] != origin.id:
                         non_holders.add(box.label)
         log_message(f"these boxes got lookups without having a block: {sorted(non_holders)}")
         non_holder_counts.append(len(non_holders))
