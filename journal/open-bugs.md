@@ -10,6 +10,7 @@ Most have no test that is expected to fail. [bugs/](bugs/) has a file for those 
 | P110 | Two unconfirmed stagings of a new name survive its first publication |
 | W78 | If a started box's read takes over 1.8 s, a request for the default model name omits a template of that name, flagged as not current |
 | W402 | With blank cards in two of three boxes and the third cut off, a confirmed template gets a 503 |
+| W1060 | If all boxes of a zone that is cut off start together, they call a replaced text current for 15 minutes |
 | W406 | A box other than the author, on an old card, can spread a withdrawn name |
 | W526 | JSON mode's forced `{` can return only the first of several records. A profile lowers one six-tool client's right calls from 265 to 231 of 360 ([measurements](output-rule.md)) |
 | P428 | About 12 % of Home Assistant's commands get a 400 with the default model |

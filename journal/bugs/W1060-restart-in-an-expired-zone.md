@@ -6,12 +6,12 @@
 
 **Cause.** The grace period of a start also overrode an expired age that the box had just adopted from its quorum.
 
-**Partial fix.** It now stands in only for an unknown age. The grace period after the last upgrade is unchanged. A site age of over 18 hours is sent as the largest number instead of as unknown.
+**Fix.** It now stands in only for an unknown age. The grace period after the last upgrade is unchanged. A site age of over 18 hours is sent as the largest number instead of as unknown.
 
 **Cost.** A started box whose peers all have an expired age flags its answers like them.
 
-**Open.** The case still failed in three of three runs with this fix, although the simulated test passes. The case disconnects the zone seconds after its linking, and the test after 300 s. So its boxes probably never had a site age, expired by their own grace period, and relayed nothing; that was not verified. A box would then have to report an expired grace period too.
+**That did not suffice.** The case still failed in three of three runs. It disconnects the zone seconds after its linking, so its boxes never had a site age, expired by their own grace period, and relayed nothing. Such a box now sends the largest age too, and the case passed three of three runs.
 
-If all boxes of such a zone start together, none has an age, and they are current for 15 minutes. Without that period, every zone would flag its answers after a power cut, until an age had crossed the gateways.
+**Remainder.** If all boxes of such a zone start together, none has an age, and they are current for 15 minutes. Without that period, every zone would flag its answers after a power cut, until an age had crossed the gateways.
 
-**Tests** of the fixed part. `box_that_starts_in_an_expired_zone_flags_its_text` and `started_box_adopts_an_expired_site_age_of_any_length`.
+**Tests.** `box_that_starts_in_an_expired_zone_flags_its_text`, `started_box_adopts_the_expiry_of_a_peer_without_a_site_age` and `started_box_adopts_an_expired_site_age_of_any_length`.
